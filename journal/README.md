@@ -10,7 +10,7 @@ known when they were written; `docs/` says how things are now.
 | the idea | [records and sums of segments](design.md), [the file format](file-format.md), [the first whole version](baseline-commit.md), [values that come back](values.md) |
 | cost follows the change | [hot keys](hot-keys.md), [routes and thresholds](routes-and-thresholds.md), [a join's delta rule](join-delta-rule.md), [semi and anti joins](semi-joins.md), [loops and saved steps](loops.md), [top-k](top-k.md), [retraction](retraction.md), [incremental or full](switch.md), [a small change that fans out](fan-out.md), [merges](merges.md), [blob files](blob-files.md), [bodies as differences](body-differences.md) |
 | the store | [the logs](logs.md), [HDFS](hdfs.md), [reading tables](reading-tables.md), [reads without a hand-over](fast-reads.md), [the inbox and backups](inbox-and-backup.md), [catching up after a restore](catching-up.md), [unseen failovers](unseen-failovers.md), [stores of the releases](released-stores.md), [what may be deleted](what-may-be-deleted.md), [rollbacks](rollback.md), [kept versions](kept-versions.md), [restoring, and giving room back](restore-and-room.md), [format 6](format-6.md), [manifests](manifests.md), [bounded runs](bounded-runs.md), [final refusals](final-refusals.md), [the ids of versions](version-ids.md), [checks of exports](export-checks.md), [a store's own folders](own-folders.md), [a store without folders](object-store.md), [S3](s3.md), [Kubernetes](kubernetes.md) |
-| the cluster | [the server](server.md), [the launcher](launcher.md), [zones](zones.md), [operating without outages](operating.md), [Spark's exchange](spark-exchange.md), [a tick's cost](spark-tick.md), [homes and the cache](spark-homes-and-cache.md), [slow workers](spark-slow-workers.md), [253 workers](scale.md), [three of its misses](after-253.md), [wide builds](wide-builds.md), [their shuffle over a grid](grid-shuffle.md), [how wide a run is](width.md), [cold workers](cold-workers.md), [a damaged network](damaged-network.md), [a new leader](new-leader.md), [the election through the store](store-election.md), [the standby](standby.md), [resident workers](resident-workers.md), [one worker that can be ended](one-worker.md), [idle workers](idle-workers.md), [a burst of uploads](upload-bursts.md), [packs and ingest processes](packs.md), [a crawl on many workers](wide-ingest.md), [its cost with noisy pages](noisy-cluster.md), [how deep](depth.md), [full runs](full-runs.md), [prefetching](prefetch.md), [stock Spark](stock-spark.md), [what each mechanism gains](ablation.md), [a team's own cluster](own-cluster.md), [trials on 253, 66 and 260 workers](earlier-trials.md), [the run on 1,000 machines](thousand-run.md), [its misses](thousand.md), [the stand-in on 250 workers](two-hundred-fifty.md), [its slow ticks](slow-ticks.md), [the stand-in for 0.3](thousand-again.md), [class archives and the guard](class-archives.md), [full workers](dense-workers.md), [a frozen DataNode](frozen-datanodes.md), [uneven servers](uneven-servers.md), [lookups on a cold cache](cold-lookups.md), [a cluster that never rests](sustained.md), [revisits on the keys' owners](revisit-owners.md) |
+| the cluster | [the server](server.md), [the launcher](launcher.md), [zones](zones.md), [operating without outages](operating.md), [Spark's exchange](spark-exchange.md), [a tick's cost](spark-tick.md), [homes and the cache](spark-homes-and-cache.md), [slow workers](spark-slow-workers.md), [253 workers](scale.md), [three of its misses](after-253.md), [wide builds](wide-builds.md), [their shuffle over a grid](grid-shuffle.md), [how wide a run is](width.md), [cold workers](cold-workers.md), [a damaged network](damaged-network.md), [a new leader](new-leader.md), [the election through the store](store-election.md), [the standby](standby.md), [resident workers](resident-workers.md), [one worker that can be ended](one-worker.md), [idle workers](idle-workers.md), [a burst of uploads](upload-bursts.md), [packs and ingest processes](packs.md), [a crawl on many workers](wide-ingest.md), [its cost with noisy pages](noisy-cluster.md), [how deep](depth.md), [full runs](full-runs.md), [prefetching](prefetch.md), [stock Spark](stock-spark.md), [what each mechanism gains](ablation.md), [a team's own cluster](own-cluster.md), [trials on 253, 66 and 260 workers](earlier-trials.md), [the run on 1,000 machines](thousand-run.md), [its misses](thousand.md), [the stand-in on 250 workers](two-hundred-fifty.md), [its slow ticks](slow-ticks.md), [the stand-in for 0.3](thousand-again.md), [class archives and the guard](class-archives.md), [full workers](dense-workers.md), [a frozen DataNode](frozen-datanodes.md), [slow machines](slow-machines.md), [uneven servers](uneven-servers.md), [lookups on a cold cache](cold-lookups.md), [a cluster that never rests](sustained.md), [revisits on the keys' owners](revisit-owners.md) |
 | speed | [ingest](ingest.md), [gzip](gzip.md), [extraction](extraction.md), [a page's bytes](bytes-of-a-page.md), [the Spark baseline](baseline.md), [the web crawl, DuckDB and a fair comparison](web-crawl.md), [the engine](speed.md), [fewer copies and stages](fewer-copies.md), [shortlists](shortlists.md), [bags](bags.md), [lists and rankings on bytes](lists.md), [handling each row less often](rows-less-often.md), [narrow rows](narrow-rows.md), [sorting once, and sharing a sort](sorting-once.md), [a third pass over the tick](tick-overheads.md), [early cutoff and a fourth pass](early-cutoff.md), [a poll after every read, and a fifth pass](fifth-pass.md), [earlier benchmarks](earlier-benchmarks.md), [sending only what is new](only-new.md), [markers for unchanged bodies](markers.md), [warm lookups and the cost of compaction](warm-lookups.md), [what a tick costs](tick-cost.md), [the cost of a day](cost-of-a-day.md), [builds on real pages](real-page-builds.md), [the daily bill](daily-bill.md), [the roofline of a noisy day](noisy-day.md), [ignoring noise](ignoring-noise.md), [WARC into rows](warc-into-rows.md), [ordinary files](ordinary-files.md), [idle servers](idle-servers.md) |
 | a job's code | [its class loader, its plan, and when it changes](job-identity.md), [parameters and schema versions](schemas.md), [what a changed job keeps](reuse.md), [switching to a new job](switchover.md), [bundles](bundles.md), [the guard](guard.md), [the sampled check, and what it and the guard cost](sampled-check.md), [saving the answers of costly maps](costly-maps.md), [when a costly function is the same](costly-identity.md), [deploying the same jars again](redeploying.md), [jobs that are not live](jobs-that-are-not-live.md), [keeping state in a job that uses libraries](reuse-with-libraries.md), [what a small edit costs](cost-of-a-changed-job.md), [reusing state by module](modules.md), [other releases of Java](other-javas.md) |
 | using it | [sources](sources.md), [Kafka](kafka.md), [lake tables as sources](lake-sources.md), [the Python client](python-client.md), [starting a project](new-project.md), [sinks and named consumers](sinks.md), [Iceberg](iceberg.md), [only the sink writes its tables](sole-writer.md), [a guide that is tested](api-guide.md), [everyday types](everyday-types.md), [ordered inputs](ordered-inputs.md), [one batch over several inputs](several-inputs.md), [checks before publishing](checks.md), [names in another letter case](letter-case.md), [quarantine](quarantine.md), [quarantined bodies](quarantined-bodies.md), [web archives](web-archives.md), [the latest fetch](latest-fetch.md), [consents](consents.md), [misread files](misread-files.md), [showing a run's progress](progress.md), [what a first user met](first-use.md), [finishing the console](console.md), [what became of those stumbles](first-hour.md), [aggregates and top-k as rows](aggregates.md), [ordering the docs](ordering-the-docs.md), [what a first-time reader met](first-reader.md) |

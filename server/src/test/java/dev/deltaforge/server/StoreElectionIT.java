@@ -117,27 +117,21 @@ class StoreElectionIT {
     Node third = new Node("third", "store", "secret");
     await(() -> nodes.stream().allMatch(node -> node.election.members().size() == 3));
 
+    first.election.countUploads(1);
+    await(() -> second.election.uploads() == 1);
+
     var thaw = new CompletableFuture<Void>();
     // It needs this lock to make a status.
     synchronized (first.election) {
       first.storageWorks = thaw;
       await(second.election::leads);
+      assertThat(second.election.uploads()).isZero();
     }
     thaw.complete(null);
 
     await(() -> !first.election.leads());
     assertThat(third.leader()).isEqualTo("second");
     assertThat(terms).containsExactly("first", "second");
-  }
-
-  @Test
-  void tmpUnheardStays() throws Exception {
-    Node third = new Node("third", "store", "secret");
-    await(() -> nodes.stream().allMatch(node -> node.election.members().size() == 3));
-    synchronized (first.election) {
-      Thread.sleep(14000);
-    }
-    assertThat(terms).containsExactly("first");
   }
 
   @ParameterizedTest

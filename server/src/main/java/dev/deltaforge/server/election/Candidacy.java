@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * <p>A follower claims at once if the leader has ended or resigned. A leader that is only silent,
  * or lacks the storage, is challenged first. So a broken link between two servers changes nothing,
  * and nor does an outage of the storage, in which nobody can challenge. A leader that no follower
- * hears has little time to answer, and so looks for challenges more often while it hears none.
+ * hears has little time to answer, and so looks for challenges more often while that may be so.
  */
 final class Candidacy {
   private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
@@ -143,10 +143,11 @@ final class Candidacy {
     if (inWork.exceeds(WORK_TO_PROBE) && peers.live().findAny().isPresent()) {
       writes.renew();
     }
-    boolean isUnheard =
+    boolean isMissed = peers.live().anyMatch(it -> it.status().missesLeader());
+    boolean hearsNone =
         peers.all().anyMatch(it -> !it.isGone() && it.isSilentFor(SILENCE_TO_LOOK))
             && peers.all().allMatch(it -> it.isSilentFor(SILENCE_TO_LOOK));
-    if (wantsListing || isUnheard || sinceListing.exceeds(LEADERS_LISTING)) {
+    if (wantsListing || isMissed || hearsNone || sinceListing.exceeds(LEADERS_LISTING)) {
       Listing listing = list();
       if (terms.leads() && !writes.isOverdue()) {
         listing.challengers().forEach(folder::answer);

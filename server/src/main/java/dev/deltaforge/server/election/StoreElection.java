@@ -184,7 +184,14 @@ public final class StoreElection implements Election {
 
   @Override
   public int uploads() {
-    return uploads.get() + peers.live().mapToInt(peer -> peer.status().uploads()).sum();
+    // A leader that was replaced for its silence still counts as live, but ends no upload.
+    return uploads.get()
+        + peers
+            .live()
+            .map(Peer::status)
+            .filter(it -> it.activity() == null || it.leadsIn(terms.current()))
+            .mapToInt(PeerStatus::uploads)
+            .sum();
   }
 
   @Override

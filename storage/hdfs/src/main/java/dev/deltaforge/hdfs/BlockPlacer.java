@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
@@ -24,13 +25,13 @@ import org.apache.hadoop.ipc.RpcInvocationHandler;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps new blocks away from slow DataNodes, but never at the cost of a replica, or of the zones
- * that a file needs. Hadoop's streams let a writer neither see nor shun DataNodes, so this stands
- * between them and the NameNode, and adds to the exclusions of each request for a block.
- * Thread-safe.
+ * Keeps new blocks away from slow DataNodes, but never at the cost of a replica or of a zone.
+ * Hadoop's streams let a writer neither see nor shun DataNodes, so this stands between them and the
+ * NameNode, and adds to the exclusions of each request for a block. Thread-safe.
  */
 final class BlockPlacer implements RpcInvocationHandler {
   private static final int MOST_AVOIDED = 24;
+  private static final int MOST_RIVALS = 2;
   private static final Duration ROOM_KNOWN_FOR = Duration.ofSeconds(30);
 
   // The places of the arguments of ClientProtocol.addBlock.
@@ -46,12 +47,17 @@ final class BlockPlacer implements RpcInvocationHandler {
 
     private volatile List<DatanodeInfo> nodes = List.of();
 
+    /** Leaves the choice to the NameNode alone. */
+    private volatile boolean avoidsNone;
+
     List<DatanodeInfo> nodes() {
       return nodes;
     }
 
     void keepOff(List<Pipeline> stalled) {
       rivals = List.copyOf(stalled);
+      // Many are away, as with a zone. To exclude more would drive the NameNode to the silent ones.
+      avoidsNone = stalled.size() > MOST_RIVALS;
     }
   }
 
@@ -61,7 +67,10 @@ final class BlockPlacer implements RpcInvocationHandler {
   private final ClientProtocol nameNode;
   private final SlowDataNodes slow;
   private final int replicas;
-  private final int leastZones;
+
+  /** The most zones that a pipeline has crossed, up to one for each replica that a file needs. */
+  private final AtomicInteger zonesWanted;
+
   private final Map<String, Pipeline> byPath = new ConcurrentHashMap<>();
   private volatile Room room = new Room(MOST_AVOIDED, System.nanoTime());
 
@@ -69,7 +78,7 @@ final class BlockPlacer implements RpcInvocationHandler {
     this.slow = slow;
     nameNode = hdfs.client().getClient().getNamenode();
     replicas = SyncedFile.replicasNeeded(hdfs);
-    leastZones = SyncedFile.zonesNeeded(hdfs);
+    zonesWanted = new AtomicInteger(SyncedFile.zonesNeeded(hdfs));
   }
 
   static BlockPlacer installIn(Hdfs hdfs, SlowDataNodes slow) {
@@ -105,7 +114,9 @@ final class BlockPlacer implements RpcInvocationHandler {
     if (pipeline == null) {
       return call(method, arguments);
     }
-    LocatedBlock block = addBlock(method, arguments, toAvoid(pipeline));
+    LocatedBlock block =
+        addBlock(method, arguments, pipeline.avoidsNone ? List.of() : toAvoid(pipeline));
+    zonesWanted.accumulateAndGet(Math.min(replicas, zonesOf(block)), Math::max);
     pipeline.nodes = List.of(block.getLocations());
     return block;
   }
@@ -159,9 +170,15 @@ final class BlockPlacer implements RpcInvocationHandler {
   }
 
   private int lackOf(LocatedBlock block) {
-    List<DatanodeInfo> nodes = List.of(block.getLocations());
-    long zones = nodes.stream().map(DatanodeInfo::getNetworkLocation).distinct().count();
-    return (int) Math.max(replicas - nodes.size(), leastZones - zones);
+    return Math.max(replicas - block.getLocations().length, zonesWanted.get() - zonesOf(block));
+  }
+
+  private static int zonesOf(LocatedBlock block) {
+    return (int)
+        Stream.<DatanodeInfo>of(block.getLocations())
+            .map(DatanodeInfo::getNetworkLocation)
+            .distinct()
+            .count();
   }
 
   /** Returns the likeliest culprits first. Equals are shuffled, since only some may be avoided. */

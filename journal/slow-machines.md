@@ -1,0 +1,43 @@
+# Slow and frozen machines
+
+A worker whose disk stalled for 2 s at a time, or whose link had 256 kbit/s, made every version 10 to 20 times later. A dead one cost less, since a slow one still sends heartbeats.
+Reads remembered a slow DataNode, but writes did not. A hedged write could even land on the DataNode that had stalled its first attempt.
+
+## What changed
+
+| change | why |
+| --- | --- |
+| A hedge gets other DataNodes, and each process remembers those that were overtaken | Each write had to find the slow one anew |
+| Small writes hedge after 150 ms, not 750, and small reads after 50, not 250 | A run is a chain of small calls, so their waits add up |
+| The Java client sends an upload elsewhere if one ingest process holds it up | That process still answered health checks |
+| The pause before a run follows the shorter of the last two runs | One slow run, or a build, delayed the next |
+| A leader that no follower hears has 0.6 s to answer, not 3 | Two witnesses rule out one broken link, and a follower's own pause |
+| A replaced leader's uploads are not waited for | It counted as live for 3 s |
+| The seal is looked for beside a read of the newest version | Before it, the look cost two round trips to the NameNode. It still makes those calls, and we did not time this |
+
+## Measurements
+
+Three clusters of each took turns on a quiet machine of 32 cores, with one fault of each kind in each. A fault took a whole machine. The command was
+`ticks --pages 100000 --slots 48 --warmups 5 --ticks 3 --reads 0 --trials 1 --recovery 1 --failures worker_frozen,leader_frozen`, which has the usual tick on a quarter of the pages.
+"After" has all changes but the sixth. We did not time each change alone, so the last column is reasoned. The first cluster of "before" shared its host, and ran out of time before its last row.
+
+| | before | after | owed to |
+| --- | --- | --- | --- |
+| extra wait for a frozen worker, s | 3.85, 4.63, 4.90 | 2.35, 2.31, 2.22 | the hedges. Of the rest, 1.5 s is Spark's wait for the silent executor |
+| extra wait for a frozen leader, s | 4.37, 4.46 | 4.19, 3.70, 3.30 | the election |
+| the first tick, times a warm one | 3.71, 2.34, 2.19 | 1.83, 2.02, 1.96 | the pause |
+| a calm tick's freshness, s | 1.87, 1.69, 1.49 | 1.56, 1.28, 1.49 | within the noise |
+
+The slow link was tried once on each, with six workers on six cores of a very busy machine. The first tick took 145 s before, and 19 s after. The next two took 16 and 12 s, against a calm 2.8.
+**So the target of twice a calm tick is still missed.** Tasks still go to the slow machine, and uploads took 5 to 6 s in each tick, for a reason that we have not traced.
+A lost zone added 5.2 s there, and ticks took up to 20 s more while its empty disks were filled.
+
+## Options that lost, and mistakes
+
+- **Hadoop's detection of slow DataNodes** would tell all processes at once. As we understand it, it needs ten DataNodes and many samples, and reports only now and then. We did not try it.
+- **Favoured nodes** only express a wish, and a client would have to know all DataNodes and their zones. So `BlockPlacer` adds exclusions to the request for a block instead, at the price of one private field of Hadoop's client.
+- **Excluding the DataNodes of every earlier attempt** failed `ZonesIT`. With two zones away it excluded the sound ones, and the NameNode fell back on the silent ones. From the fourth attempt on, nothing is excluded.
+- **Asking only for the two zones that a file needs** let a needless hedge cost a file its third zone. Avoidance now gives way to every zone. This and the fix before it came after the measurements.
+- **Eight attempts, but only five failures,** could give up while later attempts still ran.
+- **A leader that looked for challenges sooner only when it heard nobody** lost the lead when it heard the followers, and they did not hear it. They now tell it so.
+- **Fewer stages before the map, and finishing the maps' file later,** are not built. On 16 workers the three stages before the map take 0.18 s together, and the second needs a worker that outlives its task.
