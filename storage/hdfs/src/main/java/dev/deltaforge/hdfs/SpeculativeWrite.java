@@ -4,6 +4,7 @@ import dev.deltaforge.hdfs.BlockPlacer.Pipeline;
 import dev.deltaforge.store.io.Folders;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,7 @@ final class SpeculativeWrite {
   private static final int MOST_ATTEMPTS = 8;
   private static final int SLOW_FACTOR = 5;
   private static final String NO_PIPELINE = "Unable to create new block";
+  private static final Duration UNTIL_A_ZONE_IS_MISSED = Duration.ofSeconds(10);
 
   /** Gives a speculative attempt's empty file the pieces that came before this one. */
   interface CatchUp {
@@ -96,6 +98,9 @@ final class SpeculativeWrite {
         () -> attempt(() -> open.isPresent() ? open.get() : create(path, first), CatchUp.NOTHING));
     long start = System.nanoTime();
     int failed = 0;
+    int uncounted = 0;
+    long zoneMissedBy = start;
+    ExecutionException reported = null;
     try {
       for (int started = 1; ; ) {
         Future<Boolean> ended = awaitAny(attempts, patience);
@@ -111,16 +116,24 @@ final class SpeculativeWrite {
             return file;
           }
         } catch (ExecutionException e) {
-          if (++failed == MOST_ATTEMPTS || isRefusal(e.getCause())) {
-            giveUp();
-            throw Hdfs.causeOf(e);
+          boolean hadNoPipeline = String.valueOf(e.getCause().getMessage()).startsWith(NO_PIPELINE);
+          if (reported == null || !hadNoPipeline) {
+            // An attempt that reached the DataNodes can say what they lack.
+            reported = e;
           }
-          if (failed > 1 && String.valueOf(e.getCause().getMessage()).startsWith(NO_PIPELINE)) {
-            // Each pipeline crosses every zone, also a lost one until the NameNode misses it.
-            Thread.sleep(patience.fullMillis());
+          if (hadNoPipeline && uncounted == 0) {
+            // A write may have stalled for long before the zone was lost.
+            zoneMissedBy = System.nanoTime() + UNTIL_A_ZONE_IS_MISSED.toNanos();
+          }
+          if (hadNoPipeline && zoneMissedBy - System.nanoTime() > 0) {
+            // Until then the NameNode offers a lost zone's DataNodes, even those that are excluded.
+            Thread.sleep(uncounted++ == 0 ? 0 : patience.fullMillis());
+          } else if (++failed == MOST_ATTEMPTS || isRefusal(e.getCause())) {
+            giveUp();
+            throw Hdfs.causeOf(reported);
           }
         }
-        if (started < MOST_ATTEMPTS && !winner.isDone()) {
+        if (started < MOST_ATTEMPTS + uncounted && !winner.isDone()) {
           started++;
           var next = new Pipeline();
           next.keepOff(pipelines);
@@ -139,7 +152,8 @@ final class SpeculativeWrite {
       throws InterruptedException {
     long slow = SLOW_FACTOR * usualMillis.get();
     long full = Math.max(slow, patience.fullMillis());
-    long early = Math.min(full, Math.max(slow, patience.firstMillis() << (pipelines.size() - 1)));
+    long doubled = patience.firstMillis() << Math.min(pipelines.size() - 1, MOST_ATTEMPTS);
+    long early = Math.min(full, Math.max(slow, doubled));
     Future<Boolean> ended = attempts.poll(early, TimeUnit.MILLISECONDS);
     return ended == null && pipelines.get(pipelines.size() - 1).nodes().isEmpty()
         ? attempts.poll(full - early, TimeUnit.MILLISECONDS)
