@@ -208,10 +208,11 @@ final class Failover {
         break;
       }
       tried.add(taker);
-      try (UploadPace.Flight flight = pace.begin(taker, request.bodyBytes())) {
-        // An upload is given up as slow only once, since it may be slow anywhere.
-        CompletableFuture<?> giveUp =
-            tried.size() == 1 ? flight.whenOvertaken() : new CompletableFuture<>();
+      UploadPace.Flight flight = pace.begin(taker, request.bodyBytes());
+      // An upload is given up as slow only once, since it may be slow anywhere.
+      CompletableFuture<?> giveUp =
+          tried.size() == 1 ? flight.whenOvertaken() : new CompletableFuture<>();
+      try (flight) {
         request.withHeader(IngestProcesses.STORE, taker.store);
         T response = taker.endpoint.send(request, handler, WRITE_SILENCE, giveUp);
         flight.succeeded();
@@ -224,7 +225,9 @@ final class Failover {
         }
         noteFailure(request, error);
       } catch (IOException e) {
-        request.askForWholeLines();
+        if (!giveUp.isDone()) {
+          request.askForWholeLines();
+        }
         taker.avoid();
       } finally {
         request.withoutHeader(IngestProcesses.STORE);
