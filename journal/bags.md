@@ -1,5 +1,7 @@
 # Bags: shuffling a record's small rows together
 
+**Replaced** by [Lists, and rankings on bytes](lists.md).
+
 A page of the synthetic crawl makes over a hundred rows such as `(a.com, cat)` for `term counts`. Version 0.1 routes, hashes, sorts and merges each of them,
 although nearly all go to the same partition. A profile of 0.1 put the whole path of the terms at a third of a build, and we estimated that sending them as one value would save a fifth.
 

@@ -1,5 +1,7 @@
 # Catching up after a restore
 
+**Partly replaced** by [A restore copies, and never replays](restore-copies.md).
+
 **The problem.** After a restore an operator repeated the later batches and deployments by hand, under ten lines of rules. A forgotten `deploy` dropped a field from every later batch and spent their ids.
 The launcher then looked for what was missing by ids and times. It missed a late return to an earlier job, a cancelled job that had gone live on the copy, and other records or another order under the same ids. It compared a second restore only with the first.
 Over a dozen [bugs](bugs/README.md) had this cause, and each fix had added a rule.

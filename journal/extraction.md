@@ -1,5 +1,7 @@
 # Extraction: the floor of every run's cost
 
+**Partly replaced** by [Builds on real pages, and a parser for untidy HTML](real-page-builds.md).
+
 **Problem.** Every changed page is parsed, old and new, and a build parses them all. The first version followed the
 definition plainly (commit c5f02a8). It cost 89 µs a page, of which `Jsoup.parse` was only 28. A flight recording gave:
 `absUrl` 30% (23 points of it in one regular expression that strips control characters), parsing 27%, terms 18%,

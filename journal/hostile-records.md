@@ -1,5 +1,7 @@
 # Finding the record that stops a run
 
+**Partly replaced** by [One worker, in a process that can be ended](one-worker.md).
+
 An independent review stopped 0.1 for good with one page, in two ways. A page of 729 KB made every run fail for lack of memory, and on a
 cluster it killed ten executors. A page of 3 MB held a run up for hours. Neither was named, and no run could be stopped.
 The record must be named, but quarantine acts on that name, so a wrong one removes a good page. [The guide](../docs/guides/quarantine.md#when-one-record-stops-a-run) says how it works now.

@@ -1,5 +1,7 @@
 # Iceberg's commits in a bucket
 
+**Replaced** by [Only the sink writes its tables](sole-writer.md).
+
 ## The problem
 
 A writer checks its base and freezes. The bucket is restored, and another writer goes on with lower numbers. The first one's put then makes an old snapshot the newest. A put can have no condition on another object.

@@ -1,5 +1,7 @@
 # Sending only what is new
 
+**Replaced** by [Markers for unchanged bodies](markers.md).
+
 **Problem.** A crawler refetches pages of which 98% are unchanged, and release 0.1 unpacks, parses, hashes and writes every one. The upload was
 over a quarter of a tick's cost and half of a recrawl's. We wanted the client to leave those pages out, with exactly the result of sending them.
 We built that as `submit --only-new`, and [withdrew it](#why-it-was-withdrawn) before it was released. Up to that section, this page describes code that is gone.

@@ -1,5 +1,7 @@
 # What lowers a key's order value
 
+**Partly replaced** by [An input's order is as fixed as its key](fixed-order.md).
+
 **The problem.** Independent trials found three bugs with one cause. A snapshot dropped every stamp, and a change of order dropped none. The run, three guards and the quarantine's lookup each had their own code for that.
 
 **The decision.** `OrderEvent` derives from the pending batches what happens to all keys at once: a snapshot's start and end, and a batch in another order. `KeyOrder` applies those events, for the run and for the guards.

@@ -1,5 +1,7 @@
 # Changing a PostgreSQL column under open snapshots
 
+**Replaced** by [Only the sink writes its tables](sole-writer.md).
+
 ## The problem
 
 A snapshot sees old rows through the newest columns. A trial found nulls in a widened column, and its indexes and grants gone. A new field also came last, unlike in 0.3.0.

@@ -1,5 +1,7 @@
 # Labels, JVM settings, and deploying the same jars again
 
+**Partly replaced** by [A job is a bundle in the store](bundles.md).
+
 An independent review of commit e80d6dd2 got four wrong answers where a job changes:
 
 - A block list that `define` reads into a static field was edited, and the same jar was deployed again. Nothing was rebuilt, and the table was right for neither list.

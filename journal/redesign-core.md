@@ -1,6 +1,6 @@
 # The redesign, step two: a core with plug-in points
 
-[The overview](redesign.md) has the figures for all steps. Classes have the names that they had at the time; [the index](README.md#renamed-words) has the new ones.
+[The overview](redesign.md) has the figures for all steps. Classes have the names that they had at the time; [the index](renamed-words.md) has the new ones.
 
 ## A snapshot is an upload like any other
 

@@ -1,6 +1,6 @@
 # The redesign, step one: delete and merge
 
-[The overview](redesign.md) has the figures for all steps. Classes have the names that they had at the time; [the index](README.md#renamed-words) has the new ones.
+[The overview](redesign.md) has the figures for all steps. Classes have the names that they had at the time; [the index](renamed-words.md) has the new ones.
 
 ## Bags and `Trial` went, and `Utf8Decoder` stayed
 

@@ -6,7 +6,7 @@ Iteration and connectors come next, and we did not want to build them on that. W
 1. [Delete and merge](redesign-deleting.md).
 2. [A core with plug-in points](redesign-core.md): operators and coordinators, plan rules, the input's store, and phases around a run.
 3. [Modules](redesign-modules.md) that let the compiler hold those boundaries.
-4. The field's words. [The index](README.md#renamed-words) has the table.
+4. The field's words. [The index](renamed-words.md) has the table.
 
 [The tests' time](test-time.md) was cut beforehand.
 

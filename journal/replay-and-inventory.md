@@ -1,5 +1,7 @@
 # A replay decides nothing, and one inventory says what a store needs
 
+**Partly replaced** by [A restore copies, and never replays](restore-copies.md).
+
 ## The problem
 
 Nine bugs came from a restore that guessed: it approved every hold, quarantined by count, and took a lost version log to mean that all was published.

@@ -1,5 +1,7 @@
 # What a replay needs of the versions also lies in the retention log
 
+**Replaced** by [A restore copies, and never replays](restore-copies.md).
+
 ## The problem
 
 A replay promises to work from the logs of batches, deployments and retention alone. But three notes of the versions say what batches did: where order values lapsed, which batches dropped them, and which automatic quarantines did nothing.

@@ -1,5 +1,7 @@
 # Resident workers
 
+**Replaced** by [One worker, in a process that can be ended](one-worker.md).
+
 On 1,000 machines a tick's run took 5.2 s against a floor of 0.95. [Of that](thousand.md#freshness), 1.4 s lay in the stages beyond their slowest tasks, and the executors spent 78 core-seconds outside the tasks.
 A second way to run tasks was to stay only if it made the run 1.5 times faster on 125 machines or more. It made it 1.3 times faster, so its 2,200 lines are gone again.
 They came with "Run small runs on resident workers" (`92d4358b3`), and `aaaf6f824` has their last form. The choice of fast hosts and the standby's earlier rehearsal stay.

@@ -1,5 +1,7 @@
 # Keeping state in a job that uses libraries
 
+**Replaced** by [Reusing state by module](modules.md).
+
 An independent review gave `webindex` one common thing at a time, and changed its top 10 to a top 20. With an SLF4J logger that cost 1.11 of a full run instead of about 0.3, and with an `ObjectMapper` 1.26.
 A Guava cache, `Instant.now()`, a `ThreadLocal`, `Predicate.not` and an unmodifiable set each rebuilt every step too. With Gson or a resource, a new column did.
 

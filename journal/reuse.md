@@ -1,5 +1,7 @@
 # What a changed job keeps
 
+**Partly replaced** by [Reusing state by module](modules.md).
+
 In 0.1 any change of a job, even a top 10 to a top 20, parsed every page again: about 90 core-seconds on 500,000 pages, and hours on a large crawl.
 The target was 0.15 of a full run for that edit. [The guide](../docs/guides/changing-a-job.md) says what is kept now. This page says why it works that way.
 Where an option has no number, it was rejected by argument and not built.

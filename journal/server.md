@@ -1,5 +1,7 @@
 # The server
 
+**Partly replaced** by [Electing the leader through the store](store-election.md).
+
 All figures are from one 32-core machine that other builds and tests kept at a load of 80 to 180. They show which way
 a change went, and little more.
 

@@ -1,5 +1,7 @@
 # Rows that several steps read
 
+**Partly replaced** by [Rows that are exactly what the job made](exact-rows.md).
+
 The engine handed one row object to each of its consumers in turn. To keep a consumer's change from the others, it noted the row's byte arrays and usual collections, compared them afterwards, and put them back. That missed a `double[]`, any class of the job's own, and a change to a huge array that was undone in time.
 `tryFlatMap` had the opposite problem: it held results until the function returned, so a reused list gave every result its last contents.
 

@@ -1,5 +1,7 @@
 # Sources after an upgrade
 
+**Partly replaced** by [A replay or reload is one batch](one-batch-reloads.md).
+
 **The problem.** Three fixes made sources take more than 0.3.0 did, or promised to leave out more: filling in a new field, folders such as `event=mail.open`, and reloads that respect skips. Each relied on marks of format 7. An independent trial made the same histories with 0.3.0, and each time old records replaced newer ones.
 
 **The rule.** A source of format 6 goes on from where it was, and takes nothing old over newer data or over a skip unasked.

@@ -1,5 +1,7 @@
 # Web archives: decoding, and what a snapshot may delete
 
+**Partly replaced** by [A URL's page is what its latest definite fetch says](latest-fetch.md).
+
 An independent review submitted WARC files that real servers and crawlers write. Pages in Brotli, after a 100 or 103, or in `gzip, gzip` were skipped.
 Pages with a late `<meta>`, or with a label such as `gb2312`, were garbled. And a snapshot deleted every page whose record it had skipped,
 including those that the crawler had just found unchanged. [The rules that came of it](../docs/guides/web-archives.md) are in the docs.
