@@ -193,7 +193,7 @@ final class Compaction {
           The compacted topic has a gap in its unread offsets, which hides a delete if \
           delete.retention.ms was lowered meanwhile. The source has stopped. To declare that the \
           setting is never lower, %s. Otherwise use `source sync --reload`."""
-              .formatted(Stops.addAgainWith(MessageFormat.RETENTION + "=" + retentionMillis)));
+              .formatted(KafkaErrors.addAgainWith(MessageFormat.RETENTION + "=" + retentionMillis)));
     }
   }
 

@@ -137,7 +137,7 @@ record ConnectType(
       throw new DoubtException(
           "has a binary column for a String field",
           "Declare the field as a byte[]. To get Base64, give the connector binary.handling.mode=base64, "
-              + Stops.START_FROM_TABLE);
+              + KafkaErrors.START_FROM_TABLE);
     }
     return switch (name) {
       case "org.apache.kafka.connect.data.Decimal" ->
@@ -164,7 +164,7 @@ record ConnectType(
       throw new DoubtException(
           "has a time in %s for a numeric field, whose unit is not declared".formatted(unit),
           "To name the unit that the input's times have, "
-              + Stops.addAgainWith(ConnectorSettings.TIME_UNIT + "=millis, micros or nanos"));
+              + KafkaErrors.addAgainWith(ConnectorSettings.TIME_UNIT + "=millis, micros or nanos"));
     }
     Duration wanted =
         (declared.isEmpty() ? sent : ChronoUnit.valueOf(declared.toUpperCase(Locale.ROOT)))

@@ -62,7 +62,7 @@ record ConnectorSettings(
     if (timeZone.isEmpty()) {
       throw new DoubtException(
           "has a timestamp without a zone",
-          "To name the zone of such columns, " + Stops.addAgainWith(TIME_ZONE + "=UTC or another"));
+          "To name the zone of such columns, " + KafkaErrors.addAgainWith(TIME_ZONE + "=UTC or another"));
     }
     var local = LocalDateTime.ofInstant(sent, ZoneOffset.UTC);
     List<ZoneOffset> offsets = timeZone.get().getRules().getValidOffsets(local);
@@ -80,7 +80,7 @@ record ConnectorSettings(
         && (hasSchemaOfText || (!text.isEmpty() && text.chars().allMatch(HexFormat::isHexDigit)))) {
       throw new DoubtException(
           "has text for a byte[] field, and does not say how that is encoded",
-          "To name the connector's setting, " + Stops.addAgainWith(BINARY + "=MODE"));
+          "To name the connector's setting, " + KafkaErrors.addAgainWith(BINARY + "=MODE"));
     } else if (binaryMode.equals("bytes") && hasSchemaOfText) {
       throw new DoubtException(
           "has a column of text for a byte[] field",

@@ -188,7 +188,7 @@ final class KafkaSource implements Source {
           rows that have not changed since. The source has taken nothing. If the input has those \
           rows, or a later snapshot by Debezium brings them, use `source sync --reload --confirm \
           missing`. Otherwise %s."""
-              .formatted(settings.topic(), gone, Stops.START_FROM_TABLE));
+              .formatted(settings.topic(), gone, KafkaErrors.START_FROM_TABLE));
     }
   }
 
@@ -262,7 +262,7 @@ final class KafkaSource implements Source {
   }
 
   private static String whyItWaits(ConsumerRecord<?, ?> message) {
-    return Stops.nameOf(message)
+    return KafkaErrors.nameOf(message)
         + " waits for an older one of its key, which is behind an open transaction in another partition.";
   }
 

@@ -42,7 +42,7 @@ final class MessageConverter {
     try {
       fill(change);
     } catch (DoubtException e) {
-      change.refusal = Stops.at(message, e.getMessage(), e.cure);
+      change.refusal = KafkaErrors.at(message, e.getMessage(), e.cure);
     } catch (JsonProcessingException e) {
       change.refusal =
           format.refusal(
@@ -97,7 +97,7 @@ final class MessageConverter {
       throw new DoubtException(
           "is a row without Debezium's envelope",
           "Take ExtractNewRecordState out of the connector's transforms, or run a second connector without it. Then "
-              + Stops.START_FROM_TABLE);
+              + KafkaErrors.START_FROM_TABLE);
     }
     ChangeEvent event = ChangeEvent.of(value);
     switch (event.operation()) {
@@ -106,7 +106,7 @@ final class MessageConverter {
       case "t" ->
           throw new DoubtException(
               "truncates the table, and does not say which rows that deletes",
-              "To go on, " + Stops.START_FROM_TABLE);
+              "To go on, " + KafkaErrors.START_FROM_TABLE);
       default ->
           throw new IOException(
               "is not one of Debezium's change events, whose \"op\" is c, r, u or d");
@@ -142,7 +142,7 @@ final class MessageConverter {
       throw new DoubtException(
           "has another key than its row",
           "Give the connector's key.converter the class and settings of its value.converter. Then "
-              + Stops.START_FROM_TABLE);
+              + KafkaErrors.START_FROM_TABLE);
     }
     return readings.get(change.keyForm);
   }
@@ -159,7 +159,7 @@ final class MessageConverter {
       throw new DoubtException(
           "lacks the columns %s, which the input declares".formatted(missing),
           "Debezium leaves out generated columns and those of unknown types, so drop such a field from the input. If null is right wherever a column is missing, "
-              + Stops.addAgainWith(ConnectorSettings.ABSENT + "=" + all));
+              + KafkaErrors.addAgainWith(ConnectorSettings.ABSENT + "=" + all));
     }
   }
 
@@ -179,7 +179,7 @@ final class MessageConverter {
     requireObject(json);
     if (ChangeEvent.isEnvelope(value.value()) && !keys.areAllIn(value)) {
       throw new DoubtException(
-          "is one of Debezium's events", "To read those, " + Stops.addAgainWith("format=debezium"));
+          "is one of Debezium's events", "To read those, " + KafkaErrors.addAgainWith("format=debezium"));
     }
     requireDeleteIsRead(value.value());
     change.keyForm = change.message.key() == null ? null : formOfKey(change, value);
@@ -229,7 +229,7 @@ final class MessageConverter {
     throw new DoubtException(
         problem,
         "Give the table REPLICA IDENTITY FULL, and have Debezium snapshot it again. To go on without such updates, "
-            + Stops.addAgainWith("partial_updates=skip"));
+            + KafkaErrors.addAgainWith("partial_updates=skip"));
   }
 
   private static void requireObject(byte[] json) throws IOException {
@@ -243,6 +243,6 @@ final class MessageConverter {
   }
 
   private static void logSkip(Change change) {
-    LOG.warn("{} is skipped, as the operator has asked.", Stops.nameOf(change.message));
+    LOG.warn("{} is skipped, as the operator has asked.", KafkaErrors.nameOf(change.message));
   }
 }

@@ -150,10 +150,10 @@ record MessageFormat(
 
   /** Returns the failure at a bad message. */
   DeltaForgeException refusal(ConsumerRecord<byte[], byte[]> message, String problem) {
-    return Stops.at(
+    return KafkaErrors.at(
         message,
         problem,
-        "To go on without that message, " + Stops.addAgainWith("skip=" + skipAlso(message)));
+        "To go on without that message, " + KafkaErrors.addAgainWith("skip=" + skipAlso(message)));
   }
 
   /** Returns the value of the option that skips this message too. */

@@ -1,6 +1,6 @@
 package dev.deltaforge.kafka;
 
-import static dev.deltaforge.kafka.Stops.addAgainWith;
+import static dev.deltaforge.kafka.KafkaErrors.addAgainWith;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +58,7 @@ final class TopicHistory {
 
   private byte[] lineOfTombstone(Change change) {
     if (format.tombstones() != MessageFormat.Tombstones.DELETE && marks.has(OTHER_KEY)) {
-      throw Stops.at(
+      throw KafkaErrors.at(
           change.message,
           "is a tombstone, but its key may name no record: the message at %s has another key than its record"
               .formatted(marks.get(OTHER_KEY)),
@@ -67,7 +67,7 @@ final class TopicHistory {
     } else if (change.lineIfJson == null) {
       return change.line;
     } else if (marks.has(TEXT_KEYS) == marks.has(JSON_KEYS)) {
-      throw Stops.at(
+      throw KafkaErrors.at(
           change.message,
           "is a tombstone whose key is in quotes, and the topic's records do not show whether those are part of the key",
           "If they are, %s, and otherwise with keys=json".formatted(addAgainWith("keys=text")));
@@ -82,13 +82,13 @@ final class TopicHistory {
     List<String> vouched = new ArrayList<>(format.connector().snapshots());
     if (hasBegun && !vouched.contains(change.snapshot)) {
       vouched.add(change.snapshot);
-      throw Stops.at(
+      throw KafkaErrors.at(
           change.message,
           "begins a new snapshot, which does not say what was deleted while Debezium was away",
           "If nothing was, %s. Otherwise %s"
               .formatted(
                   addAgainWith(ConnectorSettings.SNAPSHOTS + "=" + String.join(",", vouched)),
-                  Stops.START_FROM_TABLE));
+                  KafkaErrors.START_FROM_TABLE));
     }
     marks.set(SNAPSHOT + change.snapshot);
   }

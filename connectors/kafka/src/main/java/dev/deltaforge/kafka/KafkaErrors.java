@@ -5,12 +5,12 @@ import dev.deltaforge.errors.ErrorCode;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Words the failures with which a source stops at a message. */
-final class Stops {
+final class KafkaErrors {
   /** The way past events from which the table's rows cannot be told. */
   static final String START_FROM_TABLE =
       "remove the source, submit a snapshot of the table, and add the source again with --option skip=RANGES for all messages from before that snapshot";
 
-  private Stops() {}
+  private KafkaErrors() {}
 
   static DeltaForgeException at(ConsumerRecord<?, ?> message, String problem, String cure) {
     return new DeltaForgeException(
