@@ -20,7 +20,7 @@ final class SourceConnector implements Connector {
 
   private final Sources sources;
   private final ConnectorConfig config;
-  private final Rests rests = new Rests();
+  private final PollBackoff rests = new PollBackoff();
 
   /** The open source, while no read is using it. */
   private final AtomicReference<Source> idle = new AtomicReference<>();

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class RestsTest {
-  private final Rests rests = new Rests();
+class PollBackoffTest {
+  private final PollBackoff rests = new PollBackoff();
 
   @Test
   void looksThatWaitedOutAFaultDoNotLengthenTheRest() {

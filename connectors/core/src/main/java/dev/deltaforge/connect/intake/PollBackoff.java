@@ -7,7 +7,7 @@ import java.util.Arrays;
  * files takes a fifth of a core at most. It goes by the quickest of the last looks, since a slow
  * one may only have waited out a fault. Thread-safe.
  */
-final class Rests {
+final class PollBackoff {
   private static final int REST_TO_WORK = 4;
   private static final int LOOKS = 16;
 
