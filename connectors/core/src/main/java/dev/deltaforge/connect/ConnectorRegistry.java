@@ -150,7 +150,7 @@ public record ConnectorRegistry(Store store) {
     change(spec, entry -> withHomes(entry, Set.of()));
   }
 
-  /** Returns whether a connector may run at one of the {@link Homes}. */
+  /** Returns whether a connector may run at one of the {@link ConnectorLocation}. */
   public boolean runsAt(ConnectorSpec spec, String home) {
     Registry.Entry entry =
         store.consumers().registry().connectors().get(Registry.keyOf(spec.kind(), spec.name()));
@@ -262,8 +262,8 @@ public record ConnectorRegistry(Store store) {
     return withHomes(entry, homes().withOwn(entry.homes()));
   }
 
-  private Homes homes() {
-    return new Homes(store);
+  private ConnectorLocation homes() {
+    return new ConnectorLocation(store);
   }
 
   private static Registry.Entry withHomes(Registry.Entry entry, Set<String> homes) {

@@ -2,7 +2,7 @@ package dev.deltaforge.connect.deliver;
 
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.ConnectorRegistry;
-import dev.deltaforge.connect.Homes;
+import dev.deltaforge.connect.ConnectorLocation;
 import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.connect.sink.Step;
@@ -79,7 +79,7 @@ final class StepPlanner {
     if (before.home() == null) {
       return saved != null && store.identity().isOfCopy();
     }
-    return !before.home().equals(new Homes(store).own())
+    return !before.home().equals(new ConnectorLocation(store).own())
         && !new ConnectorRegistry(store).runsAt(spec, before.home());
   }
 
@@ -121,7 +121,7 @@ final class StepPlanner {
     if (!sink.isAtomic() && unfinished.size() <= MOST_UNFINISHED) {
       unfinished.add(goal);
     }
-    String home = new Homes(store).own();
+    String home = new ConnectorLocation(store).own();
     String nonce = UUID.randomUUID().toString();
     // A reload that is interrupted must start over, whoever takes the next step.
     Map<String, Checkpoint.Copy> trusted = reload ? Map.of() : before.tables();
@@ -157,7 +157,7 @@ final class StepPlanner {
 
   /** A restored or copied store has another home, so this very store published that version. */
   private boolean hasExpiredHeldVersion() {
-    return new Homes(store).own().equals(before.home())
+    return new ConnectorLocation(store).own().equals(before.home())
         && before.held().version() < store.kept().oldest();
   }
 

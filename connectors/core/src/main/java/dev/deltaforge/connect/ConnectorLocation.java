@@ -11,7 +11,7 @@ import java.util.TreeSet;
  * Says where a connector may run. A <em>home</em> is a store's identity, a space, and a location.
  * The location counts too, since the clone of a whole volume shows no other sign of being a copy.
  */
-public record Homes(Store store) {
+public record ConnectorLocation(Store store) {
   /** Returns the home of this process's store. */
   public String own() {
     return store.identity() + " " + real(store.storage().location());
