@@ -20,7 +20,7 @@ import java.util.Map;
  *
  * @param byChannel the operators that take part
  */
-public record Replays(Plan plan, Map<Integer, Replay> byChannel) {
+public record Replays(Plan plan, Map<Integer, OperatorBackfill> byChannel) {
   /** Replaying a byte of saved state costs about as much as mapping this many bytes of input. */
   private static final int COST_OF_SAVED_BYTE = 8;
 
@@ -51,7 +51,7 @@ public record Replays(Plan plan, Map<Integer, Replay> byChannel) {
 
   /** Returns the digest of the saved rows that one operator is to read. */
   Digest digestOf(int channel) {
-    Replay replay = byChannel.get(channel);
+    OperatorBackfill replay = byChannel.get(channel);
     return replay == null ? Digest.EMPTY : Segment.digestOf(replay.saved());
   }
 
@@ -74,7 +74,7 @@ public record Replays(Plan plan, Map<Integer, Replay> byChannel) {
     }
     List<StageTask> narrowed = new ArrayList<>();
     for (StageTask task : tasks.of(stage, busy, false)) {
-      Map<Integer, Replay> own = new HashMap<>();
+      Map<Integer, OperatorBackfill> own = new HashMap<>();
       channels.forEach(
           channel -> own.put(channel, byChannel.get(channel).within(shards, task.shard())));
       narrowed.add(task.replaying(own));

@@ -53,7 +53,7 @@ record StageTask(
     ShardInput shardInput,
     Destination destination,
     boolean defersWrites,
-    Map<Integer, Replay> replays,
+    Map<Integer, OperatorBackfill> replays,
     RowLimit limit)
     implements Task<StageTask.TaskResult> {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -67,7 +67,7 @@ record StageTask(
     this(stage, mapsRecords, shardInput, destination, defersWrites, Map.of(), RowLimit.NONE);
   }
 
-  StageTask replaying(Map<Integer, Replay> own) {
+  StageTask replaying(Map<Integer, OperatorBackfill> own) {
     return new StageTask(stage, mapsRecords, shardInput, destination, defersWrites, own, limit);
   }
 
@@ -225,7 +225,7 @@ record StageTask(
             shardInput.thresholds().lists(),
             rows -> PrefetchingCursor.over(rows, planNode.operator(), context));
     meter.watch(planNode.operator().name(), delta, context);
-    Replay replay = replays.get(planNode.channel());
+    OperatorBackfill replay = replays.get(planNode.channel());
     Map<String, List<Segment>> written;
     if (replay == null) {
       planNode.operator().run(delta, context);

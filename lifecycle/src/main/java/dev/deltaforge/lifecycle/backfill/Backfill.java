@@ -7,7 +7,7 @@ import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
 import dev.deltaforge.engine.run.ModeChoice;
-import dev.deltaforge.engine.run.Replay;
+import dev.deltaforge.engine.run.OperatorBackfill;
 import dev.deltaforge.engine.run.Replays;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase.Start;
@@ -106,19 +106,19 @@ public record Backfill(Start start, Function<Start, RunResult> rest) {
   }
 
   /** Returns what each operator has to do in the backfill, by its channel. */
-  private static Map<Integer, Replay> replaysOf(BackfillPlan plan, State base) {
-    Map<Integer, Replay> byChannel = new HashMap<>();
+  private static Map<Integer, OperatorBackfill> replaysOf(BackfillPlan plan, State base) {
+    Map<Integer, OperatorBackfill> byChannel = new HashMap<>();
     BitSet empty = new BitSet();
     for (PlannedStep step : plan.steps(StateAction.REBUILD)) {
       step.planNodes().forEach(planNode -> empty.set(planNode.channel()));
     }
     for (PlannedStep step : plan.steps(StateAction.REBUILD)) {
-      Replay nothing = new Replay(new BackfillScope(empty, Set.of(), false), List.of());
+      OperatorBackfill nothing = new OperatorBackfill(new BackfillScope(empty, Set.of(), false), List.of());
       step.planNodes().forEach(planNode -> byChannel.put(planNode.channel(), nothing));
     }
     for (PlannedStep input : plan.steps(StateAction.REMAP)) {
       byChannel.put(
-          input.main().channel(), new Replay(new BackfillScope(empty, Set.of(), true), List.of()));
+          input.main().channel(), new OperatorBackfill(new BackfillScope(empty, Set.of(), true), List.of()));
     }
     for (PlannedStep step : plan.steps(StateAction.REPLAY)) {
       for (Plan.PlanNode planNode : step.planNodes()) {
@@ -128,7 +128,7 @@ public record Backfill(Start start, Function<Start, RunResult> rest) {
               operator.sets().stream().filter(plan::keeps).collect(Collectors.toSet());
           byChannel.put(
               planNode.channel(),
-              new Replay(new BackfillScope(empty, kept, false), base.segments(operator.set())));
+              new OperatorBackfill(new BackfillScope(empty, kept, false), base.segments(operator.set())));
         }
       }
     }

@@ -21,9 +21,9 @@ import java.util.Map;
  *
  * @param saved the segments whose rows it is given, in place of any that it is sent
  */
-public record Replay(BackfillScope scope, List<Segment> saved) implements Serializable {
-  Replay within(Shards shards, int shard) {
-    return new Replay(
+public record OperatorBackfill(BackfillScope scope, List<Segment> saved) implements Serializable {
+  OperatorBackfill within(Shards shards, int shard) {
+    return new OperatorBackfill(
         scope,
         saved.stream().filter(it -> it.overlaps(shards.first(shard), shards.last(shard))).toList());
   }
