@@ -49,7 +49,7 @@ final class Audit {
   }
 
   /** Checks that each saved row which a backfill replays was read exactly once. */
-  static void checkReplays(Plan plan, ResultAccumulator totals, Replays replays) {
+  static void checkReplays(Plan plan, ResultAccumulator totals, BackfillRun replays) {
     for (Plan.PlanNode planNode : plan.planNodes()) {
       Digest saved = replays.digestOf(planNode.channel());
       Digest read = totals.of(planNode.channel()).stats.replayed;

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * One operator's part in {@link Replays}.
+ * One operator's part in {@link BackfillRun}.
  *
  * <p>An operator that {@link Operator#canReplay} saves rows in the form in which it receives them.
  * So if it starts empty and is given its own saved rows, it passes on all of its results, as it did

@@ -44,7 +44,7 @@ final class StageScheduler implements AutoCloseable {
   private final List<Addition> externalWrites = new ArrayList<>();
 
   private TaskBuilder tasks;
-  private Replays replays;
+  private BackfillRun replays;
 
   /** Null, unless this is an incremental run that has come to its maps. */
   private FanOutGuard fanOut;
@@ -124,7 +124,7 @@ final class StageScheduler implements AutoCloseable {
   }
 
   /** Runs only the operators that a backfill needs, and adds what they write to {@code start}. */
-  RunResult backfill(Replays needed, State start, ModeChoice choice) {
+  RunResult backfill(BackfillRun needed, State start, ModeChoice choice) {
     replays = needed;
     run(Role.MAPS_RECORDS);
     run(Role.PROPAGATES);

@@ -8,7 +8,7 @@ import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.OperatorBackfill;
-import dev.deltaforge.engine.run.Replays;
+import dev.deltaforge.engine.run.BackfillRun;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
@@ -100,7 +100,7 @@ public record Backfill(Start start, Function<Start, RunResult> rest) {
   }
 
   private RunResult backfill(BackfillPlan plan, State base, ModeChoice choice) {
-    Replays replays = new Replays(plan.plan(), replaysOf(plan, base));
+    BackfillRun replays = new BackfillRun(plan.plan(), replaysOf(plan, base));
     return plan.recordedIn(
         replays.run(start.run(), base, keptOf(base, plan), choice, start.destination()));
   }

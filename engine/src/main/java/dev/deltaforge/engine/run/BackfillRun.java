@@ -20,7 +20,7 @@ import java.util.Map;
  *
  * @param byChannel the operators that take part
  */
-public record Replays(Plan plan, Map<Integer, OperatorBackfill> byChannel) {
+public record BackfillRun(Plan plan, Map<Integer, OperatorBackfill> byChannel) {
   /** Replaying a byte of saved state costs about as much as mapping this many bytes of input. */
   private static final int COST_OF_SAVED_BYTE = 8;
 
