@@ -80,10 +80,10 @@ interface Encoder {
     return (in, out) -> {
       int start = in.position;
       key.encode(in, out);
-      if (in.strictness == Strictness.NEW && in.hasUnpairedSurrogate(start)) {
+      if (in.strictness == LineValidation.NEW && in.hasUnpairedSurrogate(start)) {
         throw new TypeMismatchException(
             "has an unpaired surrogate, which UTF-8 cannot hold, and so would be taken for another");
-      } else if (in.strictness != Strictness.ACCEPTED && in.afterLeapSecond > start) {
+      } else if (in.strictness != LineValidation.ACCEPTED && in.afterLeapSecond > start) {
         throw new TypeMismatchException(
             "has a leap second, which would be taken for the second before it");
       }
@@ -203,7 +203,7 @@ interface Encoder {
       text = Numbers.next(in, "a number");
     }
     N value = number(text, parser);
-    if (in.strictness != Strictness.ACCEPTED && Double.isInfinite(value.doubleValue())) {
+    if (in.strictness != LineValidation.ACCEPTED && Double.isInfinite(value.doubleValue())) {
       throw new TypeMismatchException(
           "is too large for a " + (value instanceof Float ? "float" : "double"));
     }

@@ -27,7 +27,7 @@ class JsonScanner {
   /** Where the last time ended that named a leap second. */
   int afterLeapSecond;
 
-  Strictness strictness = Strictness.ACCEPTED;
+  LineValidation strictness = LineValidation.ACCEPTED;
 
   /** Whether a name in another letter case stands for its field. */
   boolean matchesAnyCase = true;

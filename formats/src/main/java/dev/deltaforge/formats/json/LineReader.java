@@ -27,7 +27,7 @@ public final class LineReader extends RecordReader {
   /** Reads the first {@code length} bytes, the last of which is a line feed. */
   public LineReader(Input<?> input, InputSchema schema, byte[] bytes, int length) {
     this(input.deleteMarker(), new BodyEncoder(schema), bytes, length);
-    in.strictness = Strictness.of(input);
+    in.strictness = LineValidation.of(input);
     object.readFor(input.shape());
     input.orderField().ifPresent(object::orderBy);
   }
@@ -64,7 +64,7 @@ public final class LineReader extends RecordReader {
 
   /** Returns whether an input's JSON Lines may spell names in any letter case. */
   public static boolean matchesAnyCase(Input<?> input) {
-    return !Strictness.isMarked(input, CaseSensitive.class);
+    return !LineValidation.isMarked(input, CaseSensitive.class);
   }
 
   /** Has it skip the long strings that the recognizer knows, and returns that of each line. */
@@ -96,7 +96,7 @@ public final class LineReader extends RecordReader {
 
   @Override
   public void readAsAccepted() {
-    in.strictness = Strictness.ACCEPTED;
+    in.strictness = LineValidation.ACCEPTED;
   }
 
   @Override
@@ -107,7 +107,7 @@ public final class LineReader extends RecordReader {
   /** Release 0.1 took a line with any other marker for an upsert. */
   @Override
   public boolean isDelete() {
-    return in.strictness == Strictness.ACCEPTED
+    return in.strictness == LineValidation.ACCEPTED
         ? object.flag() == ObjectEncoder.Flag.TRUE
         : super.isDelete();
   }
@@ -117,7 +117,7 @@ public final class LineReader extends RecordReader {
     try {
       return object.stamp();
     } catch (TypeMismatchException e) {
-      if (in.strictness != Strictness.ACCEPTED) {
+      if (in.strictness != LineValidation.ACCEPTED) {
         throw e;
       }
       // The line was accepted before its input was ordered by this field.

@@ -50,7 +50,7 @@ record Readers(List<Shape> shapes) {
         in.position = start;
         out.truncate(length);
       }
-      if (isRoundedTwice && in.strictness != Strictness.ACCEPTED) {
+      if (isRoundedTwice && in.strictness != LineValidation.ACCEPTED) {
         checkRoundsAlike(in);
       }
       encoder.encode(in, out);

@@ -5,7 +5,7 @@ import dev.deltaforge.api.input.ReplacesSurrogates;
 import java.lang.annotation.Annotation;
 
 /** Which lines are refused because they could not be kept as they are. */
-enum Strictness {
+enum LineValidation {
   /** None. These lines are in the log, and an earlier release may have put them there. */
   ACCEPTED,
   /** As {@link #NEW}, for an input that {@link ReplacesSurrogates}. */
@@ -16,7 +16,7 @@ enum Strictness {
   /** A store keeps its copy of a built-in job, which may be older than its annotations. */
   private static final String MARKED_BY_DEFINITION = "dev.deltaforge.examples.webindex";
 
-  static Strictness of(Input<?> input) {
+  static LineValidation of(Input<?> input) {
     return isMarked(input, ReplacesSurrogates.class) ? NEW_WITH_ANY_KEYS : NEW;
   }
 
