@@ -40,7 +40,7 @@ final class MessageLines implements FileSource {
       List<ConsumerRecord<byte[], byte[]>> messages,
       Map<String, String> position)
       throws IOException {
-    var marks = new Marks(intake::mark);
+    var marks = new BatchMarks(intake::mark);
     var history = new TopicHistory(format, marks, Offsets.hasBegun(intake.position()));
     List<List<Change>> parts = convert(intake, format, messages);
     List<FileSource> files = new ArrayList<>();

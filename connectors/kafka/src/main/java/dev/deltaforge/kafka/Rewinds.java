@@ -24,7 +24,7 @@ record Rewinds(Intake intake, Intake.Rewind rewind, Topic topic, MessageFormat f
         && !cleanup.expires()
         && earliest.sum() == 0
         && format.takesTombstones()
-        && !TopicHistory.hasOtherKeys(new Marks(intake::mark))
+        && !TopicHistory.hasOtherKeys(new BatchMarks(intake::mark))
         && intake.isOnlyWriter();
   }
 

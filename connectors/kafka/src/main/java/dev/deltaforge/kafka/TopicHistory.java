@@ -18,17 +18,17 @@ final class TopicHistory {
   private static final String SNAPSHOT = "snapshot ";
 
   private final MessageFormat format;
-  private final Marks marks;
+  private final BatchMarks marks;
   private boolean hasBegun;
 
   /** {@code hasBegun} says whether any message came before the batch. */
-  TopicHistory(MessageFormat format, Marks marks, boolean hasBegun) {
+  TopicHistory(MessageFormat format, BatchMarks marks, boolean hasBegun) {
     this.format = format;
     this.marks = marks;
     this.hasBegun = hasBegun;
   }
 
-  static boolean hasOtherKeys(Marks marks) {
+  static boolean hasOtherKeys(BatchMarks marks) {
     return marks.has(OTHER_KEY);
   }
 

@@ -21,7 +21,7 @@ class TopicHistoryTest {
       new HashMap<>(Map.of("format", "debezium", "settings", "confirmed"));
   private final Map<String, String> saved = new HashMap<>();
   private Input<Item> input = Input.of("items", Item.class, "id");
-  private Marks marks;
+  private BatchMarks marks;
   private TopicHistory history;
 
   @Test
@@ -94,7 +94,7 @@ class TopicHistoryTest {
     MessageFormat format = MessageFormat.of(options);
     if (history == null) {
       boolean hasBegun = marks != null;
-      marks = new Marks(name -> Optional.ofNullable(saved.get(name)));
+      marks = new BatchMarks(name -> Optional.ofNullable(saved.get(name)));
       history = new TopicHistory(format, marks, hasBegun);
     }
     ConsumerRecord<byte[], byte[]> message = MessageConverterTest.message(key, value);

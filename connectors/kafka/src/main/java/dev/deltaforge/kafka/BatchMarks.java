@@ -6,12 +6,12 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** A source's saved marks, with those that one batch adds. An empty mark counts as none. */
-final class Marks {
+final class BatchMarks {
   private final Function<String, Optional<String>> saved;
   private final Map<String, String> known = new HashMap<>();
   private final Map<String, String> added = new HashMap<>();
 
-  Marks(Function<String, Optional<String>> saved) {
+  BatchMarks(Function<String, Optional<String>> saved) {
     this.saved = saved;
   }
 
