@@ -3,7 +3,7 @@ package dev.deltaforge.kafka;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.kafka.Notes.FirstRead;
+import dev.deltaforge.kafka.PositionEvidence.FirstRead;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -60,7 +60,7 @@ final class Compaction {
     this.format = format;
     this.startMillis = startMillis;
     startRetentionMillis = askRetentionMillis();
-    Notes saved = Notes.in(intake.position());
+    PositionEvidence saved = PositionEvidence.in(intake.position());
     Map<String, String> left = intake.rewind().map(Intake.Rewind::left).orElse(intake.position());
     boolean fillsInput = !Offsets.hasBegun(intake.position()) && !intake.mayHaveRecords();
     isFresh = fillsInput || (intake.position().isEmpty() && intake.reloads());
@@ -69,23 +69,23 @@ final class Compaction {
     isMirror =
         fillsInput
             || (intake.position().isEmpty()
-                ? Notes.in(left).isMirror() && topic.isThatOf(left)
+                ? PositionEvidence.in(left).isMirror() && topic.isThatOf(left)
                 : saved.isMirror());
     this.caughtUpMillis = isFresh ? startMillis : caughtUpMillis;
-    hasStrays = saved.hasStrays() || (Notes.in(left).hasStrays() && topic.isThatOf(left));
+    hasStrays = saved.hasStrays() || (PositionEvidence.in(left).hasStrays() && topic.isThatOf(left));
     retentionMillis = startRetentionMillis;
     if (!isFresh) {
-      lowerRetention(Math.min(saved.retentionMillis(), Notes.in(left).retentionMillis()));
+      lowerRetention(Math.min(saved.retentionMillis(), PositionEvidence.in(left).retentionMillis()));
     }
     if (saved.owesProof()) {
       throw intake.lost("an earlier read of the compacted topic ended before its last check");
     }
   }
 
-  Notes notes() {
+  PositionEvidence notes() {
     FirstRead underWay = hasPassedGap ? FirstRead.WITH_GAP : FirstRead.WITHOUT_GAP;
     FirstRead firstRead = isFirst && !hasCaughtUp ? underWay : FirstRead.ENDED;
-    return new Notes(caughtUpMillis, retentionMillis, isMirror, owesProof, hasStrays, firstRead);
+    return new PositionEvidence(caughtUpMillis, retentionMillis, isMirror, owesProof, hasStrays, firstRead);
   }
 
   /**
@@ -101,7 +101,7 @@ final class Compaction {
       throws InterruptedException, ExecutionException {
     messages += batch.messages().size();
     hasStrays |=
-        retentionMillis != Notes.FOREVER && batch.messages().stream().anyMatch(topic::isStray);
+        retentionMillis != PositionEvidence.FOREVER && batch.messages().stream().anyMatch(topic::isStray);
     if (batch.to().sum() - from.sum() > batch.messages().size()) {
       passGap();
     }
@@ -151,7 +151,7 @@ final class Compaction {
   /**
    * Returns whether to save the notes, lest the next process take a quiet topic for an unread one.
    */
-  boolean outdates(Notes saved) {
+  boolean outdates(PositionEvidence saved) {
     return saved.retentionMillis() != retentionMillis
         || saved.firstRead() != notes().firstRead()
         || (format.leastRetentionMillis().isPresent()
@@ -175,7 +175,7 @@ final class Compaction {
 
   private void passGap() throws InterruptedException, ExecutionException {
     lowerRetention(askRetentionMillis());
-    if (retentionMillis == Notes.FOREVER || !format.takesTombstones()) {
+    if (retentionMillis == PositionEvidence.FOREVER || !format.takesTombstones()) {
       return;
     }
     hasPassedGap = true;
@@ -204,7 +204,7 @@ final class Compaction {
   private long askRetentionMillis() throws InterruptedException, ExecutionException {
     Topic.Cleanup cleanup = topic.cleanup();
     return Math.min(
-        cleanup.compacts() ? cleanup.tombstoneMillis() : Notes.FOREVER,
-        format.leastRetentionMillis().orElse(Notes.FOREVER));
+        cleanup.compacts() ? cleanup.tombstoneMillis() : PositionEvidence.FOREVER,
+        format.leastRetentionMillis().orElse(PositionEvidence.FOREVER));
   }
 }

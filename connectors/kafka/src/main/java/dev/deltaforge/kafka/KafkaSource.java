@@ -104,7 +104,7 @@ final class KafkaSource implements Source {
     if (waiting.isEmpty()) {
       compaction.caughtUp();
     }
-    Notes saved = Notes.in(intake.position());
+    PositionEvidence saved = PositionEvidence.in(intake.position());
     Map<String, String> noted = compaction.notes().addedTo(intake.position());
     if (saved.owesProof() || intake.rewind().isPresent()) {
       // A rollback returns to a version's position, which must have the proof.
@@ -153,7 +153,7 @@ final class KafkaSource implements Source {
   }
 
   private long caughtUpMillis(Map<String, String> position) {
-    return position.equals(lastPosition) ? lastCaughtUpMillis : Notes.in(position).caughtUpMillis();
+    return position.equals(lastPosition) ? lastCaughtUpMillis : PositionEvidence.in(position).caughtUpMillis();
   }
 
   private Offsets startOf(Intake intake, Topic topic)
@@ -195,7 +195,7 @@ final class KafkaSource implements Source {
   private void checkPosition(Intake intake, Topic topic, Offsets from, Offsets ends)
       throws InterruptedException, ExecutionException {
     if (Offsets.hasBegun(intake.position())
-        && Notes.areAbsentFrom(intake.position())
+        && PositionEvidence.areAbsentFrom(intake.position())
         && (format.isDebezium() || topic.cleanup().compacts())) {
       throw intake.mismatch("the release that saved it could miss this topic's deletes");
     }

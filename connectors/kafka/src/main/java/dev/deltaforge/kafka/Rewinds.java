@@ -15,7 +15,7 @@ record Rewinds(Intake intake, Intake.Rewind rewind, Topic topic, MessageFormat f
    * Returns whether a reload deletes the keys that the topic no longer has. Only a tombstone can
    * have removed them if nothing expires, and if every message has its record's key.
    */
-  boolean replacesInput(Notes notes, Offsets earliest)
+  boolean replacesInput(PositionEvidence notes, Offsets earliest)
       throws InterruptedException, ExecutionException {
     Topic.Cleanup cleanup = topic.cleanup();
     return intake.reloads()

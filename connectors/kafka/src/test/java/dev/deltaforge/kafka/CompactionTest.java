@@ -69,7 +69,7 @@ class CompactionTest {
 
   @Test
   void theNextProcessKnowsOfAGapOnlyUntilTheFirstReadHasEnded() throws Exception {
-    assertThat(read.notes().firstRead()).isEqualTo(Notes.FirstRead.ENDED);
+    assertThat(read.notes().firstRead()).isEqualTo(PositionEvidence.FirstRead.ENDED);
     Compaction first = readFrom(Map.of());
     first.check(at(0), new TopicReader.Fetched(batch.messages(), at(3), /* isLast= */ false, null));
     first.prove(() -> 2);

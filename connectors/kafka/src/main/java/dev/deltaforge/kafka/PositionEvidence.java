@@ -14,7 +14,7 @@ import java.util.Map;
  * @param hasStrays whether a message lay elsewhere than Java's producer would now put its key
  * @param firstRead how far the read that fills the input has come
  */
-record Notes(
+record PositionEvidence(
     long caughtUpMillis,
     long retentionMillis,
     boolean isMirror,
@@ -38,8 +38,8 @@ record Notes(
     ENDED
   }
 
-  static Notes in(Map<String, String> position) {
-    return new Notes(
+  static PositionEvidence in(Map<String, String> position) {
+    return new PositionEvidence(
         Long.parseLong(position.getOrDefault(CAUGHT_UP, "0")),
         Long.parseLong(position.getOrDefault(RETENTION, "" + FOREVER)),
         position.containsKey(MIRROR),
