@@ -207,7 +207,7 @@ final class KafkaSource implements Source {
       }
     }
     if (!reader.isAt(from) || System.nanoTime() - lastReadNanos > LONGEST_GAP.toNanos()) {
-      OptionalInt replaced = Witnesses.firstReplaced(settings, intake.position());
+      OptionalInt replaced = LastMessageHashes.firstReplaced(settings, intake.position());
       if (replaced.isPresent()) {
         throw intake.lost(
             "the brokers have lost messages of partition %d that were taken, and others have their offsets"
@@ -237,7 +237,7 @@ final class KafkaSource implements Source {
       // Even an empty topic gets a position, so that the expiry of its first messages would show.
       if (!intake.position().entrySet().containsAll(batch.to().position().entrySet())) {
         Map<String, String> position =
-            compaction.notes().addedTo(Witnesses.positionAfter(intake.position(), batch));
+            compaction.notes().addedTo(LastMessageHashes.positionAfter(intake.position(), batch));
         MessageLines.accept(intake, format, batch.messages(), position);
       }
       at = batch.to();

@@ -17,7 +17,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * The part of a position that has a hash of each partition's last taken message. A broker that was
  * restored from a backup uses offsets and leader epochs again, so only a message can show that.
  */
-final class Witnesses {
+final class LastMessageHashes {
   /** For each partition, how far before the next offset the message lies, and its hash. */
   private static final String KEY = "last";
 
@@ -32,7 +32,7 @@ final class Witnesses {
     }
   }
 
-  private Witnesses() {}
+  private LastMessageHashes() {}
 
   /** Returns the whole position that follows a batch. */
   static Map<String, String> positionAfter(Map<String, String> before, TopicReader.Fetched batch) {
