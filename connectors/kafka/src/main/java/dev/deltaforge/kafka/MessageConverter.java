@@ -37,8 +37,8 @@ final class MessageConverter {
     keys = new MessageKeys(input, lines, format);
   }
 
-  Change convert(ConsumerRecord<byte[], byte[]> message) {
-    var change = new Change(message);
+  MessageChange convert(ConsumerRecord<byte[], byte[]> message) {
+    var change = new MessageChange(message);
     try {
       fill(change);
     } catch (DoubtException e) {
@@ -64,7 +64,7 @@ final class MessageConverter {
     return bytes.indexOf('\n') < 0 ? json : bytes.replace('\n', '\t').getBytes(ISO_8859_1);
   }
 
-  private void fill(Change change) throws IOException {
+  private void fill(MessageChange change) throws IOException {
     if (format.skips(change.message)) {
       logSkip(change);
     } else if (change.message.value() == null) {
@@ -79,7 +79,7 @@ final class MessageConverter {
     change.line = inOneLine(change.line);
   }
 
-  private void tombstone(Change change) throws IOException {
+  private void tombstone(MessageChange change) throws IOException {
     Map<Form, Payload> readings = keys.readingsOf(change.message.key());
     change.isTombstone = true;
     if (readings.size() == 1) {
@@ -90,7 +90,7 @@ final class MessageConverter {
     }
   }
 
-  private void envelope(Change change) throws IOException {
+  private void envelope(MessageChange change) throws IOException {
     Payload value = values.read(change.message.value());
     if (!ChangeEvent.isEnvelope(value.value())
         && (value.value().isNull() || keys.areAllIn(value))) {
@@ -113,7 +113,7 @@ final class MessageConverter {
     }
   }
 
-  private void upsert(ChangeEvent event, Change change) throws IOException {
+  private void upsert(ChangeEvent event, MessageChange change) throws IOException {
     Payload row = event.after();
     if (row == null) {
       throw new IOException("has no row in its \"after\" field");
@@ -126,7 +126,7 @@ final class MessageConverter {
     }
   }
 
-  private void delete(ChangeEvent event, Change change) throws IOException {
+  private void delete(ChangeEvent event, MessageChange change) throws IOException {
     if (event.before() != null && keys.areAllIn(event.before())) {
       change.line = lines.deleteOf(keyOf(event.before(), change));
     } else {
@@ -135,7 +135,7 @@ final class MessageConverter {
   }
 
   /** Returns an event's key. Were it not the row's, a delete would leave the record behind. */
-  private Payload keyOf(Payload row, Change change) throws IOException {
+  private Payload keyOf(Payload row, MessageChange change) throws IOException {
     Map<Form, Payload> readings = keys.readingsOf(change.message.key());
     change.keyForm = keys.formIn(readings, row);
     if (change.keyForm == Form.OTHER) {
@@ -163,7 +163,7 @@ final class MessageConverter {
     }
   }
 
-  private void record(Change change) throws IOException {
+  private void record(MessageChange change) throws IOException {
     byte[] json = change.message.value();
     JsonSpan row;
     try {
@@ -199,7 +199,7 @@ final class MessageConverter {
     }
   }
 
-  private Form formOfKey(Change change, Payload row) {
+  private Form formOfKey(MessageChange change, Payload row) {
     try {
       return keys.formIn(keys.readingsOf(change.message.key()), row);
     } catch (IOException | IllegalArgumentException | DateTimeException notAKey) {
@@ -208,7 +208,7 @@ final class MessageConverter {
   }
 
   /** Returns false for a partial update that the operator has chosen to skip. */
-  private boolean isComplete(Change change, JsonSpan row, boolean doubtsNulls)
+  private boolean isComplete(MessageChange change, JsonSpan row, boolean doubtsNulls)
       throws DoubtException {
     String problem = null;
     for (Map.Entry<String, JsonSpan> column : row.fields().entrySet()) {
@@ -242,7 +242,7 @@ final class MessageConverter {
     }
   }
 
-  private static void logSkip(Change change) {
+  private static void logSkip(MessageChange change) {
     LOG.warn("{} is skipped, as the operator has asked.", KafkaErrors.nameOf(change.message));
   }
 }

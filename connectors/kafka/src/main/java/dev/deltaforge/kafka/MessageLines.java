@@ -42,11 +42,11 @@ final class MessageLines implements FileSource {
       throws IOException {
     var marks = new BatchMarks(intake::mark);
     var history = new TopicHistory(format, marks, Offsets.hasBegun(intake.position()));
-    List<List<Change>> parts = convert(intake, format, messages);
+    List<List<MessageChange>> parts = convert(intake, format, messages);
     List<FileSource> files = new ArrayList<>();
     DeltaForgeException stop = null;
     try {
-      for (List<Change> part : parts) {
+      for (List<MessageChange> part : parts) {
         var file = new MessageLines(files.size());
         files.add(file);
         part.forEach(change -> file.lines.add(history.lineOf(change)));
@@ -63,7 +63,7 @@ final class MessageLines implements FileSource {
       intake.check(files);
     } catch (BatchRefusedException e) {
       BatchRefusedException.BadLine bad = e.badLine().orElseThrow(() -> e);
-      List<Change> part = parts.get(Integer.parseInt(bad.place().file().substring(NAME.length())));
+      List<MessageChange> part = parts.get(Integer.parseInt(bad.place().file().substring(NAME.length())));
       throw format.refusal(part.get((int) bad.place().number() - 1).message, bad.problem());
     }
     if (stop != null) {
@@ -80,10 +80,10 @@ final class MessageLines implements FileSource {
   }
 
   /** Returns the changes for each file, which are converted side by side. */
-  private static List<List<Change>> convert(
+  private static List<List<MessageChange>> convert(
       Intake intake, MessageFormat format, List<ConsumerRecord<byte[], byte[]>> all) {
     Shape.Struct fields = intake.fields();
-    List<Supplier<List<Change>>> parts = new ArrayList<>();
+    List<Supplier<List<MessageChange>>> parts = new ArrayList<>();
     for (int from = 0, to = 0; from < all.size(); from = to) {
       int bytes = 0;
       while (to < all.size() && bytes < BYTES_IN_A_FILE) {

@@ -18,7 +18,7 @@ record RecordHashes(Shape.Struct key, MessageConverter converter) {
 
   /** Returns a hash for each record that the message may change. */
   Set<Integer> of(ConsumerRecord<byte[], byte[]> message) {
-    Change change = converter.convert(message);
+    MessageChange change = converter.convert(message);
     if (change.refusal != null) {
       // An option may yet make the source take it.
       return Set.of(UNKNOWN);

@@ -33,7 +33,7 @@ final class TopicHistory {
   }
 
   /** Returns the next message's line, or throws why the source stops there. */
-  byte[] lineOf(Change change) {
+  byte[] lineOf(MessageChange change) {
     if (change.refusal != null) {
       throw change.refusal;
     }
@@ -43,7 +43,7 @@ final class TopicHistory {
     return change.isTombstone ? lineOfTombstone(change) : change.line;
   }
 
-  private void noteKey(Change change) {
+  private void noteKey(MessageChange change) {
     if (change.keyForm == MessageKeys.Form.TEXT) {
       marks.set(TEXT_KEYS);
     } else if (change.keyForm == MessageKeys.Form.JSON) {
@@ -56,7 +56,7 @@ final class TopicHistory {
     }
   }
 
-  private byte[] lineOfTombstone(Change change) {
+  private byte[] lineOfTombstone(MessageChange change) {
     if (format.tombstones() != MessageFormat.Tombstones.DELETE && marks.has(OTHER_KEY)) {
       throw KafkaErrors.at(
           change.message,
@@ -75,7 +75,7 @@ final class TopicHistory {
     return marks.has(JSON_KEYS) ? change.lineIfJson : change.line;
   }
 
-  private void checkSnapshot(Change change) {
+  private void checkSnapshot(MessageChange change) {
     if (change.snapshot == null || marks.has(SNAPSHOT + change.snapshot)) {
       return;
     }

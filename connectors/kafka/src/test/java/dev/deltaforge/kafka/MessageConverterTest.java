@@ -250,7 +250,7 @@ class MessageConverterTest {
   }
 
   private String line(String key, String value) {
-    Change change = converter.convert(message(key, value));
+    MessageChange change = converter.convert(message(key, value));
     if (change.refusal != null) {
       throw change.refusal;
     }

@@ -98,7 +98,7 @@ class TopicHistoryTest {
       history = new TopicHistory(format, marks, hasBegun);
     }
     ConsumerRecord<byte[], byte[]> message = MessageConverterTest.message(key, value);
-    Change change = new MessageConverter(input, input.shape(), format).convert(message);
+    MessageChange change = new MessageConverter(input, input.shape(), format).convert(message);
     return new String(history.lineOf(change), UTF_8).replace('"', '\'');
   }
 }

@@ -7,7 +7,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * What one message says by itself. {@link MessageConverter} fills it in, and {@link TopicHistory}
  * judges it by the messages before it. A field that does not apply is null.
  */
-final class Change {
+final class MessageChange {
   final ConsumerRecord<byte[], byte[]> message;
 
   /** Has no line feed, and is empty if the message changes nothing. */
@@ -27,7 +27,7 @@ final class Change {
 
   DeltaForgeException refusal;
 
-  Change(ConsumerRecord<byte[], byte[]> message) {
+  MessageChange(ConsumerRecord<byte[], byte[]> message) {
     this.message = message;
   }
 }
