@@ -92,7 +92,7 @@ final class KafkaSource implements Source {
     Offsets from = startOf(intake, topic);
     checkPosition(intake, topic, from, to);
     var compaction =
-        new Compaction(intake, topic, format, caughtUpMillis(intake.position()), startMillis);
+        new TombstoneGuard(intake, topic, format, caughtUpMillis(intake.position()), startMillis);
     if (intake.rewind().isPresent()) {
       rewind(intake, topic, from, to, compaction);
     } else if (intake.position().isEmpty() || !reader.isAt(from) || !to.next().equals(lastEnds)) {
@@ -117,7 +117,7 @@ final class KafkaSource implements Source {
   }
 
   /** Takes all that a replay or reload brings, which the intake accepts as one batch. */
-  private void rewind(Intake intake, Topic topic, Offsets from, Offsets to, Compaction compaction)
+  private void rewind(Intake intake, Topic topic, Offsets from, Offsets to, TombstoneGuard compaction)
       throws IOException, InterruptedException, ExecutionException {
     var rewinds = new Rewinds(intake, intake.rewind().orElseThrow(), topic, format);
     Offsets earliest = topic.earliest();
@@ -217,7 +217,7 @@ final class KafkaSource implements Source {
   }
 
   /** Returns the offsets that it has reached, which are {@code to} unless a message must wait. */
-  private Offsets take(Intake intake, Topic topic, Offsets from, Offsets to, Compaction compaction)
+  private Offsets take(Intake intake, Topic topic, Offsets from, Offsets to, TombstoneGuard compaction)
       throws IOException, InterruptedException, ExecutionException {
     lastEnds = List.of();
     var converter = new MessageConverter(intake.input(), intake.fields(), format);

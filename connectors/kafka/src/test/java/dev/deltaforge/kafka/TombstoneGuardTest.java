@@ -24,14 +24,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A first read of two messages has outlasted the tombstones' retention, and passed a gap. */
-class CompactionTest {
+class TombstoneGuardTest {
   private final TopicReader.Fetched batch =
       new TopicReader.Fetched(
           Collections.nCopies(2, new ConsumerRecord<byte[], byte[]>("t", 0, 0, null, null)),
           at(3),
           /* isLast= */ true,
           null);
-  private Compaction read;
+  private TombstoneGuard read;
   private Topic topic;
 
   @BeforeEach
@@ -52,7 +52,7 @@ class CompactionTest {
     read.check(at(0), batch);
   }
 
-  private Compaction readFrom(Map<String, String> position) throws Exception {
+  private TombstoneGuard readFrom(Map<String, String> position) throws Exception {
     Intake intake =
         fake(
             Intake.class,
@@ -63,14 +63,14 @@ class CompactionTest {
                   case "lost" -> new IllegalStateException((String) arguments[0]);
                   default -> false;
                 });
-    return new Compaction(
+    return new TombstoneGuard(
         intake, topic, MessageFormat.of(Map.of("format", "records")), 0, /* startMillis= */ 0);
   }
 
   @Test
   void theNextProcessKnowsOfAGapOnlyUntilTheFirstReadHasEnded() throws Exception {
     assertThat(read.notes().firstRead()).isEqualTo(PositionEvidence.FirstRead.ENDED);
-    Compaction first = readFrom(Map.of());
+    TombstoneGuard first = readFrom(Map.of());
     first.check(at(0), new TopicReader.Fetched(batch.messages(), at(3), /* isLast= */ false, null));
     first.prove(() -> 2);
     var position = new HashMap<>(first.notes().addedTo(at(3).position()));

@@ -16,7 +16,7 @@ import java.util.concurrent.ExecutionException;
  * delete.retention.ms}. Kafka keeps no history of that setting, so for the time between two reads
  * the operator must declare it. See {@code journal/kafka-declarations.md}.
  */
-final class Compaction {
+final class TombstoneGuard {
   /** How often a quiet topic's time is saved within its retention. */
   private static final int RENEWALS = 8;
 
@@ -52,7 +52,7 @@ final class Compaction {
   }
 
   /** {@code caughtUpMillis} is that of the intake's position, or later. */
-  Compaction(
+  TombstoneGuard(
       Intake intake, Topic topic, MessageFormat format, long caughtUpMillis, long startMillis)
       throws InterruptedException, ExecutionException {
     this.intake = intake;
