@@ -30,7 +30,7 @@ final class TopicReader implements AutoCloseable {
   private static final Duration CHECK_FETCHERS = Duration.ofMillis(100);
 
   private final ClientSettings settings;
-  private final List<Fetcher> fetchers = new ArrayList<>();
+  private final List<ConsumerThread> fetchers = new ArrayList<>();
   private List<Future<?>> fetching = List.of();
   private List<PartitionQueue> queues;
   private String topicId;
@@ -58,7 +58,7 @@ final class TopicReader implements AutoCloseable {
       // The consumers may hold messages of another topic, or be too few.
       close();
       while (fetchers.size() < Math.min(MOST_FETCHERS, ends.size())) {
-        fetchers.add(new Fetcher(settings, LARGEST_BATCH_BYTES / ends.size()));
+        fetchers.add(new ConsumerThread(settings, LARGEST_BATCH_BYTES / ends.size()));
       }
     }
     releaseMemory();
@@ -74,7 +74,7 @@ final class TopicReader implements AutoCloseable {
                         ends.get(i).offset(),
                         memory))
             .toList();
-    for (Future<?> seeking : onEachFetcher(Fetcher::seek)) {
+    for (Future<?> seeking : onEachFetcher(ConsumerThread::seek)) {
       seeking.get();
     }
     fetching = onEachFetcher((fetcher, own) -> fetcher.fill(own, memory));
@@ -131,7 +131,7 @@ final class TopicReader implements AutoCloseable {
 
   @Override
   public void close() {
-    fetchers.forEach(Fetcher::close);
+    fetchers.forEach(ConsumerThread::close);
     fetchers.clear();
     releaseMemory();
   }
@@ -161,7 +161,7 @@ final class TopicReader implements AutoCloseable {
     return new Offsets(topicId, queues.stream().map(PartitionQueue::position).toList());
   }
 
-  private List<Future<?>> onEachFetcher(BiFunction<Fetcher, List<PartitionQueue>, Future<?>> work) {
+  private List<Future<?>> onEachFetcher(BiFunction<ConsumerThread, List<PartitionQueue>, Future<?>> work) {
     List<Future<?>> started = new ArrayList<>();
     queues.stream()
         .collect(Collectors.groupingBy(it -> it.id.partition() % fetchers.size()))

@@ -16,7 +16,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /** A consumer with the thread that uses it. A consumer decompresses in its caller's thread. */
-final class Fetcher implements AutoCloseable {
+final class ConsumerThread implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final int FULL_QUEUE_MILLIS = 2;
   private static final int POLLS_AT_ONCE = 8;
@@ -36,7 +36,7 @@ final class Fetcher implements AutoCloseable {
   private volatile boolean isClosed;
 
   /** It fills each partition's queue to about {@code queueBytes}, or less. */
-  Fetcher(ClientSettings settings, long queueBytes) {
+  ConsumerThread(ClientSettings settings, long queueBytes) {
     // Compressed messages grow several times.
     int fetchBytes = (int) Math.min(LARGEST_FETCH_BYTES, queueBytes / 4);
     consumer = new KafkaConsumer<>(settings.ofConsumer(fetchBytes), pollLimit, pollLimit);
