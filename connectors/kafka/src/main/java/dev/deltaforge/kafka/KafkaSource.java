@@ -119,7 +119,7 @@ final class KafkaSource implements Source {
   /** Takes all that a replay or reload brings, which the intake accepts as one batch. */
   private void rewind(Intake intake, Topic topic, Offsets from, Offsets to, TombstoneGuard compaction)
       throws IOException, InterruptedException, ExecutionException {
-    var rewinds = new Rewinds(intake, intake.rewind().orElseThrow(), topic, format);
+    var rewinds = new RewindConsent(intake, intake.rewind().orElseThrow(), topic, format);
     Offsets earliest = topic.earliest();
     boolean replacesInput = rewinds.replacesInput(compaction.notes(), earliest);
     rewinds.askAboutMissing(earliest, replacesInput);
@@ -144,7 +144,7 @@ final class KafkaSource implements Source {
       rewinds.askAboutMissing(earliest, /* replacesInput= */ false);
     }
     if (intake.reloads() && compaction.mayHaveOutlivedValues()) {
-      intake.missing(Rewinds.MOVED_KEYS);
+      intake.missing(RewindConsent.MOVED_KEYS);
     }
   }
 

@@ -161,7 +161,7 @@ final class TombstoneGuard {
 
   private void askAboutMovedKeys() {
     if (intake.rewind().isPresent()) {
-      intake.missing(Rewinds.MOVED_KEYS);
+      intake.missing(RewindConsent.MOVED_KEYS);
       return;
     }
     throw new DeltaForgeException(
@@ -170,7 +170,7 @@ final class TombstoneGuard {
         The compacted topic has gaps, and keys that may have changed partitions, since they lie \
         elsewhere than Java's producer would now put them. The source has stopped. %s with \
         `source sync --reload --confirm missing`."""
-            .formatted(Rewinds.MOVED_KEYS));
+            .formatted(RewindConsent.MOVED_KEYS));
   }
 
   private void passGap() throws InterruptedException, ExecutionException {

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 
 /** Decides what a replay or reload cannot bring back, and asks the operator about all of it. */
-record Rewinds(Intake intake, Intake.Rewind rewind, Topic topic, MessageFormat format) {
+record RewindConsent(Intake intake, Intake.Rewind rewind, Topic topic, MessageFormat format) {
   static final String MOVED_KEYS =
       "A deleted key comes back if it had a value in another partition than its tombstone, which compaction has removed. To prevent that, send such tombstones again before you consent";
 
