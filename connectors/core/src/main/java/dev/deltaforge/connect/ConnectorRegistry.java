@@ -174,7 +174,7 @@ public record ConnectorRegistry(Store store) {
         });
   }
 
-  /** Shows a {@linkplain Rivalry rival} that this process is at work. */
+  /** Shows a {@linkplain SinkContention rival} that this process is at work. */
   void beat(ConnectorSpec spec) {
     change(
         spec,

@@ -87,7 +87,7 @@ final class RunningConnector {
   }
 
   private void loop() {
-    var rivalry = new Rivalry(registry, spec);
+    var rivalry = new SinkContention(registry, spec);
     while (!stopped) {
       Duration pause = POLL;
       long startNanos = System.nanoTime();

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
  * that has lost twice waits until no heartbeat has come for a while. So it outwaits a step of any
  * length, and soon replaces a rival that has died. Safety rests on none of this. For one thread.
  */
-final class Rivalry {
-  private static final Logger LOG = LoggerFactory.getLogger(Rivalry.class);
+final class SinkContention {
+  private static final Logger LOG = LoggerFactory.getLogger(SinkContention.class);
   private static final Duration BETWEEN_HEARTBEATS = Duration.ofSeconds(3);
   private static final Duration SILENCE = Duration.ofSeconds(15);
 
@@ -24,7 +24,7 @@ final class Rivalry {
   private Long lastHeartbeat;
   private long heardNanos;
 
-  Rivalry(ConnectorRegistry registry, ConnectorSpec spec) {
+  SinkContention(ConnectorRegistry registry, ConnectorSpec spec) {
     this.registry = registry;
     this.spec = spec;
   }
