@@ -1,6 +1,6 @@
 package dev.deltaforge.connect.intake;
 
-import dev.deltaforge.connect.intake.Contents.Content;
+import dev.deltaforge.connect.intake.ContentIndex.Content;
 import dev.deltaforge.connect.intake.FileMark.Fate;
 import dev.deltaforge.connect.intake.FileMark.Place;
 import dev.deltaforge.connect.intake.FolderQueue.Entry;
@@ -35,7 +35,7 @@ final class FolderBatch {
   private final Intake intake;
   private final WatchedFolder folder;
   private final FolderMarks marks;
-  private final Contents contents;
+  private final ContentIndex contents;
   private final Repeats repeats;
   private final List<Entry> toRead = new ArrayList<>();
 
@@ -46,7 +46,7 @@ final class FolderBatch {
     this.intake = intake;
     this.folder = folder;
     this.marks = marks;
-    this.contents = new Contents(intake, folder);
+    this.contents = new ContentIndex(intake, folder);
     this.repeats = repeats;
   }
 

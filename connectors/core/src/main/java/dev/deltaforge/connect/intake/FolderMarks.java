@@ -124,7 +124,7 @@ final class FolderMarks {
 
   /** Carries the known contents, and the places of waiting files, through a replay or reload. */
   void keepContentsAndPlaces() {
-    for (String prefix : List.of(Contents.KEY, WAITS)) {
+    for (String prefix : List.of(ContentIndex.KEY, WAITS)) {
       intake.forEachMarkKey(
           prefix,
           key -> {

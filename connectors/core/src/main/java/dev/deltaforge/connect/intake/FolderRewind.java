@@ -1,6 +1,6 @@
 package dev.deltaforge.connect.intake;
 
-import dev.deltaforge.connect.intake.Contents.Content;
+import dev.deltaforge.connect.intake.ContentIndex.Content;
 import dev.deltaforge.connect.intake.FileMark.Fate;
 import dev.deltaforge.connect.intake.FileMark.Place;
 import dev.deltaforge.connect.intake.FolderMarks.Marked;
@@ -37,7 +37,7 @@ final class FolderRewind {
   private final Intake.Rewind rewind;
   private final WatchedFolder folder;
   private final FolderMarks marks;
-  private final Contents contents;
+  private final ContentIndex contents;
   private final List<Marked> undone = new ArrayList<>();
   private final List<Retake> retakes = new ArrayList<>();
   private final List<String> missing = new ArrayList<>();
@@ -47,7 +47,7 @@ final class FolderRewind {
     this.rewind = intake.rewind().orElseThrow();
     this.folder = folder;
     this.marks = marks;
-    this.contents = new Contents(intake, folder);
+    this.contents = new ContentIndex(intake, folder);
   }
 
   void run() throws IOException {

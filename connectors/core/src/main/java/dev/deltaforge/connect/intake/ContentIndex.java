@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * Finds files by their content: equal bytes after decompression, and equal values from folders such
  * as {@code day=1}, for the fields that the input has now.
  */
-record Contents(Intake intake, WatchedFolder folder) {
+record ContentIndex(Intake intake, WatchedFolder folder) {
   /**
    * Begins the key of the mark that names the first file with a content. After the parser's
    * checksum come a line feed and the path's folders that might give values, if it has any.
