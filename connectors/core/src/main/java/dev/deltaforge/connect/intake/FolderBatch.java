@@ -36,13 +36,13 @@ final class FolderBatch {
   private final WatchedFolder folder;
   private final FolderMarks marks;
   private final ContentIndex contents;
-  private final Repeats repeats;
+  private final RepeatPolicy repeats;
   private final List<Entry> toRead = new ArrayList<>();
 
   /** The marks of the files that give no records. */
   private final Map<String, String> passed = new HashMap<>();
 
-  FolderBatch(Intake intake, WatchedFolder folder, FolderMarks marks, Repeats repeats) {
+  FolderBatch(Intake intake, WatchedFolder folder, FolderMarks marks, RepeatPolicy repeats) {
     this.intake = intake;
     this.folder = folder;
     this.marks = marks;
@@ -78,9 +78,9 @@ final class FolderBatch {
 
   /** Once another file has counted, old bytes under their old name may be new data. */
   private boolean mayPassIfUnchanged(FileMark mark) {
-    return repeats == Repeats.SKIP
+    return repeats == RepeatPolicy.SKIP
         || intake.choice() == Resume.SKIP
-        || (repeats == Repeats.STOP
+        || (repeats == RepeatPolicy.STOP
             && toRead.isEmpty()
             && marks.lastPlace().equals(Optional.of(mark.place())));
   }
@@ -162,15 +162,15 @@ final class FolderBatch {
 
   /** Returns whether a file must be skipped as a repeat, or throws if the operator must choose. */
   private boolean isCopy(Entry entry, Content content, List<Content> known) {
-    Repeats rule = repeats.unless(intake.choice());
-    if (rule == Repeats.TAKE || entry.kind() != Kind.NEW) {
+    RepeatPolicy rule = repeats.unless(intake.choice());
+    if (rule == RepeatPolicy.TAKE || entry.kind() != Kind.NEW) {
       return false;
     }
     Optional<Content> first =
         known.stream()
             .filter(it -> !it.path().equals(entry.path()) && contents.agree(it, content))
             .findFirst();
-    if (first.isPresent() && rule == Repeats.STOP) {
+    if (first.isPresent() && rule == RepeatPolicy.STOP) {
       throw stopAtRepeat(entry, first.get());
     }
     return first.isPresent();

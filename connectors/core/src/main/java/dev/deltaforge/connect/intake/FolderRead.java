@@ -27,7 +27,7 @@ final class FolderRead {
   private WaitingFiles waiting;
   private List<Entry> lastListed = List.of();
 
-  FolderRead(Intake intake, WatchedFolder folder, Repeats repeats) {
+  FolderRead(Intake intake, WatchedFolder folder, RepeatPolicy repeats) {
     this.intake = intake;
     this.folder = folder;
     marks = new FolderMarks(intake, folder);

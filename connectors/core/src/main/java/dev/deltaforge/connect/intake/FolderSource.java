@@ -18,7 +18,7 @@ import java.util.Set;
  * Takes each finished file under a folder once, the oldest first. Files arrive in any order, so the
  * position is the set of those taken: a mark for each path, which also shows a later change.
  */
-record FolderSource(WatchedFolder folder, Repeats repeats) implements Source {
+record FolderSource(WatchedFolder folder, RepeatPolicy repeats) implements Source {
   static final String PREFIX = "";
 
   /** Serves paths, and the URLs of storages. */
@@ -31,7 +31,7 @@ record FolderSource(WatchedFolder folder, Repeats repeats) implements Source {
     @Override
     public Set<String> options() {
       return Set.of(
-          Sources.SKIP_REVISITS, Sources.IGNORE_TABLE_LOG, Repeats.OPTION, WatchedFolder.RENAMED);
+          Sources.SKIP_REVISITS, Sources.IGNORE_TABLE_LOG, RepeatPolicy.OPTION, WatchedFolder.RENAMED);
     }
 
     @Override
@@ -43,7 +43,7 @@ record FolderSource(WatchedFolder folder, Repeats repeats) implements Source {
           .forEach(
               (name, value) -> {
                 List<String> allowed =
-                    name.equals(Repeats.OPTION)
+                    name.equals(RepeatPolicy.OPTION)
                         ? List.of("stop", "take", "skip")
                         : List.of("true", "false");
                 Sources.require(
@@ -64,7 +64,7 @@ record FolderSource(WatchedFolder folder, Repeats repeats) implements Source {
           new WatchedFolder(
               store.storage().beside(config.spec().url()),
               Boolean.parseBoolean(config.spec().options().get(WatchedFolder.RENAMED))),
-          Repeats.of(config.spec()));
+          RepeatPolicy.of(config.spec()));
     }
 
     private static String asFolder(String location) {

@@ -9,19 +9,19 @@ import java.util.Locale;
  * To take a copy would undo newer values, and to skip new data would lose it. The two look the
  * same, so only the operator can choose.
  */
-enum Repeats {
+enum RepeatPolicy {
   STOP,
   TAKE,
   SKIP;
 
   static final String OPTION = "repeats";
 
-  static Repeats of(ConnectorSpec spec) {
+  static RepeatPolicy of(ConnectorSpec spec) {
     return valueOf(spec.options().getOrDefault(OPTION, "stop").toUpperCase(Locale.ROOT));
   }
 
   /** The choice for one sync overrides the source's option. */
-  Repeats unless(Resume choice) {
+  RepeatPolicy unless(Resume choice) {
     return choice == Resume.REPLAY ? TAKE : choice == Resume.SKIP ? SKIP : this;
   }
 }
