@@ -138,7 +138,7 @@ final class StoreIntake implements Intake, AutoCloseable {
           answer == Resume.SKIP,
           "A rollback, or another source's reload, has paused the source '%s'. `source sync --replay` takes again what was undone, and `source sync --skip` goes on without it."
               .formatted(spec.name()));
-      moveAlone(order.batchOf(spec), start.position(), () -> Skip.marksOf(at));
+      moveAlone(order.batchOf(spec), start.position(), () -> SkippedRollback.marksOf(at));
     }
     if (!reloads()
         && (start.reloads() || HALF_DONE.stream().anyMatch(it -> mark(it).isPresent()))) {
@@ -275,7 +275,7 @@ final class StoreIntake implements Intake, AutoCloseable {
             point().position(),
             isOwn(reflected()) ? reflected().position() : Map.of(),
             at.lost() != null,
-            reloads() ? readingMarks(() -> Skip.upTo(point().step(), marks)) : List.of(),
+            reloads() ? readingMarks(() -> SkippedRollback.upTo(point().step(), marks)) : List.of(),
             corrected));
   }
 
@@ -314,7 +314,7 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   @Override
   public boolean hasSkipped() {
-    return mark(Skip.MARK).isPresent() || history().mayHaveUnmarkedSkip();
+    return mark(SkippedRollback.MARK).isPresent() || history().mayHaveUnmarkedSkip();
   }
 
   @Override
@@ -346,7 +346,7 @@ final class StoreIntake implements Intake, AutoCloseable {
       throw new IllegalStateException("A replay or reload saves its marks with its batch.");
     }
     Map<String, String> all = new HashMap<>(newMarks);
-    all.put(Skip.NOTE, Long.toString(nextStep()));
+    all.put(SkippedRollback.NOTE, Long.toString(nextStep()));
     moveWithoutBatch(position, all, null);
   }
 
@@ -568,7 +568,7 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   private void replay() {
-    SourcePoint from = readingMarks(() -> Skip.past(at.paused(), marks));
+    SourcePoint from = readingMarks(() -> SkippedRollback.past(at.paused(), marks));
     if (from.step() == 0 || isOwn(from)) {
       rewindTo(from, segments());
     } else {

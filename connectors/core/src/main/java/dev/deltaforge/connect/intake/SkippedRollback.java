@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * @param from the step to which the rollback returned
  * @param to how far the source had read
  */
-record Skip(long from, SourcePoint to) {
+record SkippedRollback(long from, SourcePoint to) {
   /** No file's path begins so. */
   static final String MARK = "/skip";
 
@@ -29,7 +29,7 @@ record Skip(long from, SourcePoint to) {
 
   /** Returns the marks of the step that ends a pause by skipping. */
   static Map<String, String> marksOf(SourcePosition paused) {
-    var skip = new Skip(paused.paused().step(), paused.point());
+    var skip = new SkippedRollback(paused.paused().step(), paused.point());
     return skip.from == skip.to.step()
         ? Map.of()
         : Map.of(MARK, new String(Json.WIRE.write(skip), UTF_8));
@@ -41,7 +41,7 @@ record Skip(long from, SourcePoint to) {
     for (SourceMarks.Mark mark : marks.history(MARK)) {
       if (!mark.value().isEmpty()
           && reflected.pausedAfter().contains(batchBefore(mark.step(), marks))) {
-        Skip skip = parse(mark.value());
+        SkippedRollback skip = parse(mark.value());
         // A replay at that step may have brought back the mark of an earlier skip.
         if (skip.to.step() == mark.step() - 1 && skip.from <= start.step()) {
           start =
@@ -56,8 +56,8 @@ record Skip(long from, SourcePoint to) {
   /** Returns the steps that the skips up to a step have left out. That of a restore names none. */
   static List<Intake.Steps> upTo(long step, SourceMarks marks) {
     List<SourceMarks.Mark> history = marks.history(MARK);
-    LongFunction<Skip> lastAt =
-        it -> SourceMarks.valueIn(history, it).map(Skip::parse).orElse(null);
+    LongFunction<SkippedRollback> lastAt =
+        it -> SourceMarks.valueIn(history, it).map(SkippedRollback::parse).orElse(null);
     return Stream.iterate(
             lastAt.apply(step),
             Objects::nonNull,
@@ -76,7 +76,7 @@ record Skip(long from, SourcePoint to) {
     return before;
   }
 
-  private static Skip parse(String text) {
-    return Json.WIRE.read(text.getBytes(UTF_8), Skip.class);
+  private static SkippedRollback parse(String text) {
+    return Json.WIRE.read(text.getBytes(UTF_8), SkippedRollback.class);
   }
 }
