@@ -44,7 +44,7 @@ public sealed interface OrderEvent extends Serializable {
 
   /** Returns whether a batch shows how its input was ordered. */
   static boolean tellsField(Batch batch) {
-    return !batch.parts().isEmpty() && OrderMark.tellsOrder(batch.content());
+    return !batch.parts().isEmpty() && OrderNote.tellsOrder(batch.content());
   }
 
   /** Returns the events of one input's pending batches, in log order. */
@@ -53,13 +53,13 @@ public sealed interface OrderEvent extends Serializable {
     String field = null;
     int parts = 0;
     for (Batch batch : batches) {
-      String next = OrderMark.fieldIn(batch.content()).orElse("");
+      String next = OrderNote.fieldIn(batch.content()).orElse("");
       if (tellsField(batch) && !next.equals(field)) {
         field = next;
         events.add(new Field(parts, field));
       }
       if (batch.snapshot()) {
-        events.add(new SnapshotStart(parts, OrderMark.keptKinds(batch.content())));
+        events.add(new SnapshotStart(parts, OrderNote.keptKinds(batch.content())));
         events.add(new SnapshotEnd(parts + batch.parts().size()));
       }
       parts += batch.parts().size();

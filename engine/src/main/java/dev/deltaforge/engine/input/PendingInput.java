@@ -2,7 +2,7 @@ package dev.deltaforge.engine.input;
 
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.batch.OrderEvent;
-import dev.deltaforge.engine.batch.OrderMark;
+import dev.deltaforge.engine.batch.OrderNote;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.store.model.Batch;
@@ -184,7 +184,7 @@ public record PendingInput(
      */
     public record Order(String field, int firstPart, Instant latest) implements Serializable {
       Order followedBy(Batch batch, int partsBefore) {
-        String next = OrderMark.fieldIn(batch.content()).orElse("");
+        String next = OrderNote.fieldIn(batch.content()).orElse("");
         Instant hourEnd = batch.received().truncatedTo(ChronoUnit.HOURS).plus(1, ChronoUnit.HOURS);
         return new Order(
             next,
@@ -226,7 +226,7 @@ public record PendingInput(
           order = next;
           orders.put(parts, order);
         }
-        stamped.set(parts, parts + batch.parts().size(), OrderMark.mayHaveStamps(batch.content()));
+        stamped.set(parts, parts + batch.parts().size(), OrderNote.mayHaveStamps(batch.content()));
         parts += batch.parts().size();
       }
       return new PendingOperations(snapshots, marks, orders, OrderEvent.in(batches), stamped);

@@ -1,7 +1,7 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.engine.batch.OrderMark;
+import dev.deltaforge.engine.batch.OrderNote;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.input.HeldValues;
@@ -54,8 +54,8 @@ final class OrderKinds {
       // The records of a batch in another order may hold any values.
       return Batch.Kind.ofContent(content) == Batch.Kind.ROLLBACK
           || (own != null
-              && (own.contains(OrderMark.ofKind(kind.other()))
-                  || !OrderMark.fieldIn(own).equals(Optional.of(field))));
+              && (own.contains(OrderNote.ofKind(kind.other()))
+                  || !OrderNote.fieldIn(own).equals(Optional.of(field))));
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.engine.batch.OrderMark;
+import dev.deltaforge.engine.batch.OrderNote;
 import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
 import dev.deltaforge.formats.json.LineReader;
 import dev.deltaforge.formats.parse.ParsedFile;
@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 record Repeat(Receipt first) {
   private static final String SNAPSHOT = "snapshot-";
   private static final String OFFERED = "+";
-  private static final String STAMPS = OrderMark.DELIMITER;
+  private static final String STAMPS = OrderNote.DELIMITER;
 
   /** A release that makes other records of the same bytes must change this. */
   private static final String RULES_NOW = "8";
@@ -28,7 +28,7 @@ record Repeat(Receipt first) {
    * Marks a receipt with the way in which files are read. Release 0.2 wrote {@code !}, and earlier
    * ones nothing.
    */
-  private static final String READ_NOW = OrderMark.SINCE_FORMAT_6;
+  private static final String READ_NOW = OrderNote.SINCE_FORMAT_6;
 
   /**
    * Returns what the log is to remember of these lines. If a job's checks skipped pages of a web
@@ -40,7 +40,7 @@ record Repeat(Receipt first) {
         recordsOf(lines, kind.isSnapshot())
             + stampsOf(lines, input)
             + READ_NOW
-            + (kind.isSnapshot() && !kind.resetsOrder() ? OrderMark.KEEPS_VALUES : "");
+            + (kind.isSnapshot() && !kind.resetsOrder() ? OrderNote.KEEPS_VALUES : "");
     text =
         ContentNotes.with(
             text, ContentNotes.CASE, LineReader.matchesAnyCase(input) ? "any" : "exact");
@@ -61,9 +61,9 @@ record Repeat(Receipt first) {
   private static String stampsOf(ParsedFile lines, Input<?> input) {
     boolean hasOrder = input.orderField().isPresent() || lines.stamps().lines() > 0;
     String kinds =
-        lines.orderKinds().stream().sorted().map(OrderMark::ofKind).collect(Collectors.joining());
+        lines.orderKinds().stream().sorted().map(OrderNote::ofKind).collect(Collectors.joining());
     return hasOrder
-        ? OrderMark.of(input.orderField()) + lines.stamps().text() + kinds + STAMPS
+        ? OrderNote.of(input.orderField()) + lines.stamps().text() + kinds + STAMPS
         : "";
   }
 
@@ -75,7 +75,7 @@ record Repeat(Receipt first) {
         now.shape(),
         now.keyFields(),
         now.deleteMarker(),
-        OrderMark.fieldIn(first.content()),
+        OrderNote.fieldIn(first.content()),
         now.keyCheck(),
         now.recordCheck());
   }
@@ -122,12 +122,12 @@ record Repeat(Receipt first) {
         lines.offeredStamps().lines() > lines.stamps().lines()
             && !first
                 .content()
-                .contains(OrderMark.of(input.orderField()) + lines.stamps().lines() + "-");
+                .contains(OrderNote.of(input.orderField()) + lines.stamps().lines() + "-");
     boolean comparesStamps =
         !maySkipOthers
             && first
                 .content()
-                .startsWith(recordsOf(lines, snapshot) + OrderMark.of(input.orderField()));
+                .startsWith(recordsOf(lines, snapshot) + OrderNote.of(input.orderField()));
     return hasSameRecords(lines, snapshot)
         && (!comparesStamps || first.content().contains(stampsOf(lines, input)));
   }

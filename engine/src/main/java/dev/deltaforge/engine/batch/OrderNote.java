@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Names, within a batch's content, the field that ordered its input when it was accepted. */
-public final class OrderMark {
+public final class OrderNote {
   /** The mark starts with this, and so does what follows the hash of the batch's stamps. */
   public static final String DELIMITER = "~";
 
@@ -23,7 +23,7 @@ public final class OrderMark {
 
   private static final Pattern FIELD = Pattern.compile(DELIMITER + "([0-9a-f]+):");
 
-  private OrderMark() {}
+  private OrderNote() {}
 
   public static String of(Optional<String> field) {
     return DELIMITER + HexFormat.of().formatHex(field.orElse("").getBytes(UTF_8)) + ":";
