@@ -248,7 +248,7 @@ public final class LocalStorage implements FolderStorage {
   public void markAsOriginal(String folder) {
     try {
       ownership.claim();
-      new OriginalMark(resolve(folder), ownership).renew();
+      new CopyDetector(resolve(folder), ownership).renew();
     } catch (IOException | UncheckedIOException | DeltaForgeException e) {
       // The mark before it stays, as on a full disk.
     }
@@ -257,7 +257,7 @@ public final class LocalStorage implements FolderStorage {
   @Override
   public Provenance provenance(String folder) {
     try {
-      return new OriginalMark(resolve(folder), ownership).read();
+      return new CopyDetector(resolve(folder), ownership).read();
     } catch (IOException e) {
       throw failure("look at", resolve(folder), e);
     }

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  *
  * <p>Nothing is synced: a folder that loses its mark only counts as an original.
  */
-record OriginalMark(Path folder, Ownership ownership) {
+record CopyDetector(Path folder, Ownership ownership) {
   private static final String PREFIX = "original-";
   private static final char SEPARATOR = '.';
   private static final String IN_FOLDER = "-in-";
