@@ -96,7 +96,7 @@ record BatchIngestion(
         fence);
   }
 
-  /** Begins a {@link Repeat} of the batch that has this receipt. */
+  /** Begins a {@link RepeatedBatch} of the batch that has this receipt. */
   static BatchIngestion repeat(
       Store store,
       JobCode job,
@@ -106,7 +106,7 @@ record BatchIngestion(
       Receipt first,
       KeptKeys.Owners owners) {
     // The id may be a quarantine's, which has no version.
-    int version = new Repeat(first).schemaVersion();
+    int version = new RepeatedBatch(first).schemaVersion();
     InputSchema then = now.has(version) ? now.asOf(version) : now;
     return new BatchIngestion(
         store,
@@ -155,7 +155,7 @@ record BatchIngestion(
 
   /** Returns whether all but its lines is as in this accepted batch. */
   boolean mayRepeat(Receipt first) {
-    return first.input().equals(input.name()) && new Repeat(first).isOfKind(isSnapshot());
+    return first.input().equals(input.name()) && new RepeatedBatch(first).isOfKind(isSnapshot());
   }
 
   /** Says how to parse the batch, of which these files are known beforehand. */
@@ -175,7 +175,7 @@ record BatchIngestion(
         compress ? Layout.BULKY : Layout.PASSING,
         knownBytes,
         isRepeat()
-            ? new Repeat(earlier.orElseThrow()).reading()
+            ? new RepeatedBatch(earlier.orElseThrow()).reading()
             : isSnapshot() ? Reading.NEW_SNAPSHOT : Reading.NEW,
         function.since());
   }
@@ -302,7 +302,7 @@ record BatchIngestion(
         submission.id(),
         input.name(),
         RedactionGuard.noted(
-            Repeat.contentOf(lines, input, submission.kind(), version), submission.noise()),
+            RepeatedBatch.contentOf(lines, input, submission.kind(), version), submission.noise()),
         isSnapshot(),
         Instant.now().plus(lag),
         parts);
@@ -315,7 +315,7 @@ record BatchIngestion(
 
   /** Returns a batch that the log takes for a duplicate if the lines are the same, or refuses. */
   private Batch repeated(List<StagedBatch> files) {
-    Repeat repeat = new Repeat(earlier.orElseThrow());
+    RepeatedBatch repeat = new RepeatedBatch(earlier.orElseThrow());
     ParsedFile lines = ParsedFile.join(files.stream().map(StagedBatch::lines).toList());
     boolean isSame =
         files.stream().allMatch(file -> file.input().equals(input.name()))

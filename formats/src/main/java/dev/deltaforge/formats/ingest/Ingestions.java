@@ -94,7 +94,7 @@ final class Ingestions {
     // Its producer could leave the input out then, whichever inputs the job has now.
     Submission named =
         earlier
-            .filter(first -> share.input().isEmpty() && new Repeat(first).hasLines())
+            .filter(first -> share.input().isEmpty() && new RepeatedBatch(first).hasLines())
             .map(first -> share.withInput(first.input()))
             .orElse(share);
     Optional<Receipt> ofInput =
@@ -177,7 +177,7 @@ final class Ingestions {
               store,
               now,
               submission,
-              new Repeat(first).orderedAsThen(input),
+              new RepeatedBatch(first).orderedAsThen(input),
               schemas.of(input),
               first,
               owners));
@@ -190,7 +190,7 @@ final class Ingestions {
                     store,
                     now,
                     submission,
-                    new Repeat(first).orderedAsThen(former.standIn(name)),
+                    new RepeatedBatch(first).orderedAsThen(former.standIn(name)),
                     schemas.of(name, former.format()),
                     first,
                     owners));

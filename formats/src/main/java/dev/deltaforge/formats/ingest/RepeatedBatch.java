@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  *
  * @param first what the log remembers of the accepted batch
  */
-record Repeat(Receipt first) {
+record RepeatedBatch(Receipt first) {
   private static final String SNAPSHOT = "snapshot-";
   private static final String OFFERED = "+";
   private static final String STAMPS = OrderNote.DELIMITER;

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repeated batch is compared under the rules that first accepted it. */
-class RepeatTest {
+class RepeatedBatchTest {
   private static final Submission MONDAY = Submission.fresh().withId("monday");
   private static final String PAGE = "200 OK\r\nContent-Type: text/html\r\n\r\n<p>Tea";
   private static final Input<Page> PLAIN = Input.of("pages", Page.class, "url");
