@@ -48,7 +48,7 @@ final class GroupCommitter {
   private final BatchGate gate;
   private final CoalescedCall<Proposal, Map<String, Receipt>> commits =
       new CoalescedCall<>(this::commitInTurn);
-  private final RightOfWay rightOfWay;
+  private final SlowWriterPriority rightOfWay;
   private long pauseNanos;
   private long lastWon = -1;
   private long entriesInARow = ENTRIES_TO_BE_ALONE;
@@ -58,7 +58,7 @@ final class GroupCommitter {
     this.storage = storage;
     this.log = log;
     this.tail = tail;
-    rightOfWay = new RightOfWay(storage);
+    rightOfWay = new SlowWriterPriority(storage);
   }
 
   /**
@@ -122,7 +122,7 @@ final class GroupCommitter {
 
   /** Busy writers give way to it. */
   private void appendInTurn(Function<BatchEntry, Optional<BatchEntry>> next) {
-    RightOfWay turn = new RightOfWay(storage);
+    SlowWriterPriority turn = new SlowWriterPriority(storage);
     try {
       for (long start = System.nanoTime(); !tryToAppend(next); start = System.nanoTime()) {
         turn.lost(Duration.ofNanos(System.nanoTime() - start));

@@ -11,17 +11,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class RightOfWayTest {
+class SlowWriterPriorityTest {
   @Test
   void oneLongTryAsksForNoMoreTime(@TempDir Path folder) {
     var storage = new LocalStorage(folder);
-    var paused = new RightOfWay(storage);
+    var paused = new SlowWriterPriority(storage);
 
     for (int i = 0; i < 12; i++) {
       paused.lost(Duration.ofSeconds(i == 11 ? 100 : 1));
     }
 
-    assertThat(storage.size(RightOfWay.MARKER)).hasValue(0);
+    assertThat(storage.size(SlowWriterPriority.MARKER)).hasValue(0);
   }
 
   @ParameterizedTest
@@ -29,8 +29,8 @@ class RightOfWayTest {
   void othersWaitForAsLongAsTheSlowWriterNeeds(int took, int waited, @TempDir Path folder) {
     var storage = new LocalStorage(folder);
     var paused = new AtomicLong();
-    var slow = new RightOfWay(storage);
-    var fast = new RightOfWay(storage, paused::addAndGet);
+    var slow = new SlowWriterPriority(storage);
+    var fast = new SlowWriterPriority(storage, paused::addAndGet);
 
     for (int i = 0; i < 16; i++) {
       slow.lost(Duration.ofSeconds(took));
@@ -38,6 +38,6 @@ class RightOfWayTest {
     }
 
     assertThat(Math.round(paused.get() / 1e9)).isEqualTo(waited);
-    assertThat(storage.stamp(RightOfWay.MARKER)).isEmpty();
+    assertThat(storage.stamp(SlowWriterPriority.MARKER)).isEmpty();
   }
 }

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * a living one makes it again. A very slow writer asks for more time, by a byte in the marker for
  * each second. It decides only who waits, and never what is committed. For one thread at a time.
  */
-final class RightOfWay {
+final class SlowWriterPriority {
   static final String MARKER = "slow-writer";
 
   private static final int LOSSES_TO_ASK = 12;
@@ -36,11 +36,11 @@ final class RightOfWay {
   private long losses;
   private Duration lastTry = Duration.ZERO;
 
-  RightOfWay(Storage storage) {
+  SlowWriterPriority(Storage storage) {
     this(storage, LockSupport::parkNanos);
   }
 
-  RightOfWay(Storage storage, LongConsumer pause) {
+  SlowWriterPriority(Storage storage, LongConsumer pause) {
     this.pause = pause;
     this.storage = storage;
   }
@@ -81,7 +81,7 @@ final class RightOfWay {
     try {
       storage.delete(List.of(MARKER));
     } catch (DeltaForgeException e) {
-      LoggerFactory.getLogger(RightOfWay.class).debug("Another writer will delete the marker.", e);
+      LoggerFactory.getLogger(SlowWriterPriority.class).debug("Another writer will delete the marker.", e);
     }
   }
 }
