@@ -227,7 +227,7 @@ public final class CopiedLogs {
             .max()
             .orElseThrow();
     String identity = format >= FIRST_WITH_LINEAGE ? StoreIdentity.ofNewBackup().text() : null;
-    Origin origin = new Origin(heads, open().versions().numbersOfCopy(now), identity);
+    CopyOrigin origin = new CopyOrigin(heads, open().versions().numbersOfCopy(now), identity);
     String charter = home + LogStore.CHARTER;
     byte[] sealed;
     try (EntryFile metadata = new EntryFile(target, logs.charter(home), 0)) {

@@ -153,7 +153,7 @@ public record StoreLogs(
    * A plain copy has its original's keys. A bucket deletes by key, at any later time, so a clean-up
    * that was frozen in an earlier store at this place could delete what the copy needs.
    */
-  private static void refuseIfPlainCopyInBucket(Storage storage, Origin.Charter charter) {
+  private static void refuseIfPlainCopyInBucket(Storage storage, CopyOrigin.Charter charter) {
     if (charter.isPlainCopy() && storage.folders().isEmpty()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
@@ -165,7 +165,7 @@ public record StoreLogs(
     }
   }
 
-  private static StoreLogs openInstalled(Storage storage, Consumer<Origin.Charter> check) {
+  private static StoreLogs openInstalled(Storage storage, Consumer<CopyOrigin.Charter> check) {
     Optional<String> home = LogStore.of(storage).home();
     if (home.isEmpty()) {
       throw new DeltaForgeException(
@@ -177,13 +177,13 @@ public record StoreLogs(
   }
 
   private static StoreLogs openInstalled(
-      Storage storage, String home, Consumer<Origin.Charter> check) {
+      Storage storage, String home, Consumer<CopyOrigin.Charter> check) {
     LogStore logs = LogStore.of(storage);
     Supplier<Optional<OptionalLong>> stamp =
         () -> storage.folders().map(it -> it.lastingStamp(logs.charter(home)));
     Optional<OptionalLong> opened = stamp.get();
-    Function<String, Origin.Charter> charterIn = it -> new Origin.Place(storage, logs, it).read();
-    Origin.Charter charter = charterIn.apply(home);
+    Function<String, CopyOrigin.Charter> charterIn = it -> new CopyOrigin.Place(storage, logs, it).read();
+    CopyOrigin.Charter charter = charterIn.apply(home);
     check.accept(charter);
     var guard =
         new IdentityGuard(
@@ -204,12 +204,12 @@ public record StoreLogs(
 
   /** Opens the logs under a prefix, which need not be installed. */
   static StoreLogs open(Storage storage, String home) {
-    Origin.Charter charter = new Origin.Place(storage, LogStore.of(storage), home).read();
+    CopyOrigin.Charter charter = new CopyOrigin.Place(storage, LogStore.of(storage), home).read();
     return open(storage, home, charter, IdentityGuard.ofUninstalledLogs());
   }
 
   private static StoreLogs open(
-      Storage storage, String home, Origin.Charter charter, IdentityGuard identity) {
+      Storage storage, String home, CopyOrigin.Charter charter, IdentityGuard identity) {
     FormatUpgrade upgrade =
         new FormatUpgrade(() -> open(storage, home, charter, identity, log -> log));
     return upgrade.of(open(storage, home, charter, identity, upgrade::before));
@@ -218,11 +218,11 @@ public record StoreLogs(
   private static StoreLogs open(
       Storage storage,
       String home,
-      Origin.Charter charter,
+      CopyOrigin.Charter charter,
       IdentityGuard identity,
       UnaryOperator<CommitLog> guard) {
     LogStore logs = LogStore.of(storage);
-    Origin.Place place = new Origin.Place(storage, logs, home);
+    CopyOrigin.Place place = new CopyOrigin.Place(storage, logs, home);
     Map<String, Long> heads = charter.origin().heads();
     Function<String, CommitLog> log =
         name -> guard.apply(logs.log(home + name, heads.getOrDefault(name, 0L), identity));

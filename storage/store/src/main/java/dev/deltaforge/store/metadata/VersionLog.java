@@ -39,7 +39,7 @@ public final class VersionLog {
   private final Cache<Long, Optional<TableDelta>> deltas;
   private final StoreIdentity identity;
   private final IdentityGuard identityGuard;
-  private final Origin.Place place;
+  private final CopyOrigin.Place place;
   private final VersionHighWaterMark highWaterMark;
   private final LongSupplier oldestKept;
   private final AtomicReference<Checked> checked;
@@ -52,8 +52,8 @@ public final class VersionLog {
   VersionLog(
       CommitLog log,
       Manifests manifests,
-      Origin.Place place,
-      Origin.Charter charter,
+      CopyOrigin.Place place,
+      CopyOrigin.Charter charter,
       IdentityGuard identityGuard,
       VersionHighWaterMark highWaterMark,
       LongSupplier oldestKept) {

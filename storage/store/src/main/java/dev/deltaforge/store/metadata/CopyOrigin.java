@@ -18,15 +18,15 @@ import java.util.Map;
  * @param lineage the text of the identity. A store that is no copy has none, and a copy by an
  *     earlier release has none or JSON
  */
-record Origin(
+record CopyOrigin(
     Map<String, Long> heads,
     VersionNumbers numbers,
     @JsonInclude(JsonInclude.Include.NON_NULL) String lineage) {
-  static Origin in(EntryFile metadata) {
+  static CopyOrigin in(EntryFile metadata) {
     byte[] body = metadata.body();
     return body.length == 0
-        ? new Origin(Map.of(), VersionNumbers.PLAIN, null)
-        : SavedJson.read(body, Origin.class);
+        ? new CopyOrigin(Map.of(), VersionNumbers.PLAIN, null)
+        : SavedJson.read(body, CopyOrigin.class);
   }
 
   /** Without a saved one, the secret is what is random, and the numbers tell its copies apart. */
@@ -40,7 +40,7 @@ record Origin(
   /** All that a charter says. */
   record Charter(
       StoreLogs.StoreMetadata metadata,
-      Origin origin,
+      CopyOrigin origin,
       StoreIdentity identity,
       boolean isPlainCopy) {}
 
@@ -54,7 +54,7 @@ record Origin(
       Provenance provenance = logs.provenance(home);
       try (EntryFile file = metadata()) {
         var metadata = SavedJson.read(file.summary(), StoreLogs.StoreMetadata.class);
-        Origin origin = in(file);
+        CopyOrigin origin = in(file);
         return new Charter(
             metadata,
             origin,
@@ -82,8 +82,8 @@ record Origin(
     void save(VersionNumbers numbers, StoreIdentity identity) {
       byte[] file;
       try (EntryFile metadata = metadata()) {
-        Origin was = in(metadata);
-        Origin next = new Origin(was.heads, numbers, identity.text());
+        CopyOrigin was = in(metadata);
+        CopyOrigin next = new CopyOrigin(was.heads, numbers, identity.text());
         file = EntryFile.encode(0, 0, metadata.summary(), SavedJson.write(next));
       }
       logs.replaceCharter(home, file);
