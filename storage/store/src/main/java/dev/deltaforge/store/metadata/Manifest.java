@@ -9,10 +9,10 @@ import java.util.BitSet;
  * @param removed the numbers of the items that the state no longer has
  * @param live the others
  */
-record Manifest(Manifest.File file, Items all, BitSet removed, Items live) {
+record Manifest(Manifest.File file, StateItems all, BitSet removed, StateItems live) {
   record File(String path, int size, int checksum) {}
 
-  Manifest(File file, Items all, BitSet removed) {
+  Manifest(File file, StateItems all, BitSet removed) {
     this(file, all, removed, removed.isEmpty() ? all : all.without(removed));
   }
 

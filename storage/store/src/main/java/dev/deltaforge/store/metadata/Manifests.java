@@ -39,7 +39,7 @@ public final class Manifests {
   private final Storage storage;
 
   /** States that are in memory share the items of their manifests. */
-  private final Cache<Manifest.File, Items> loaded = Caffeine.newBuilder().weakValues().build();
+  private final Cache<Manifest.File, StateItems> loaded = Caffeine.newBuilder().weakValues().build();
 
   Manifests(Storage storage) {
     this.storage = storage;
@@ -52,7 +52,7 @@ public final class Manifests {
         storage.each(
             List.copyOf(root.manifests().entrySet()),
             it -> new Manifest(it.getKey(), loaded.get(it.getKey(), this::load), it.getValue()));
-    return new SavedState(manifests, Items.of(root.inline()));
+    return new SavedState(manifests, StateItems.of(root.inline()));
   }
 
   /**
@@ -63,16 +63,16 @@ public final class Manifests {
    * @param mostItems of one manifest
    */
   public SavedState save(State state, SavedState before, Supplier<String> folder, long mostItems) {
-    Items wanted = Items.of(state);
-    Items inline = new Items();
+    StateItems wanted = StateItems.of(state);
+    StateItems inline = new StateItems();
     List<Manifest> manifests = keptOf(before, wanted, inline);
     long fresh = inline.size() - before.inline.size();
     if (inline.size()
         > Math.min(mostItems, Math.max(mostItems / INLINE_SHARE, COMMITS_A_MANIFEST * fresh))) {
-      Items moved = SavedState.joined(takeSmall(manifests, inline.size(), mostItems), inline);
+      StateItems moved = SavedState.joined(takeSmall(manifests, inline.size(), mostItems), inline);
       String home = folder.get();
       manifests.addAll(storage.each(moved.inPiecesOf(mostItems), piece -> write(piece, home)));
-      inline = new Items();
+      inline = new StateItems();
     }
     return new SavedState(manifests, inline, checked(SavedState.joined(manifests, inline), wanted));
   }
@@ -80,13 +80,13 @@ public final class Manifests {
   /**
    * Returns the manifests less what is no longer wanted, and puts what they lack in {@code rest}.
    */
-  private static List<Manifest> keptOf(SavedState before, Items wanted, Items rest) {
-    Map<Items.Key, Integer> held = new HashMap<>();
+  private static List<Manifest> keptOf(SavedState before, StateItems wanted, StateItems rest) {
+    Map<StateItems.Key, Integer> held = new HashMap<>();
     for (Manifest manifest : before.manifests) {
       manifest.live().lists().forEach((key, list) -> held.merge(key, list.size(), Integer::sum));
     }
-    Items old = Items.of(before.state());
-    Map<Items.Key, BitSet> removed = new HashMap<>();
+    StateItems old = StateItems.of(before.state());
+    Map<StateItems.Key, BitSet> removed = new HashMap<>();
     held.forEach(
         (key, count) -> {
           ListEdit<Object> edit = ListEdit.between(old.get(key), count, wanted.get(key));
@@ -100,11 +100,11 @@ public final class Manifests {
         .forEach(key -> rest.put(key, wanted.get(key)));
 
     List<Manifest> kept = new ArrayList<>();
-    Map<Items.Key, Integer> passed = new HashMap<>();
+    Map<StateItems.Key, Integer> passed = new HashMap<>();
     for (Manifest manifest : before.manifests) {
       BitSet amongLive = new BitSet();
       int first = 0;
-      for (Map.Entry<Items.Key, List<?>> list : manifest.live().lists().entrySet()) {
+      for (Map.Entry<StateItems.Key, List<?>> list : manifest.live().lists().entrySet()) {
         int size = list.getValue().size();
         int end = passed.merge(list.getKey(), size, Integer::sum);
         int offset = first;
@@ -142,10 +142,10 @@ public final class Manifests {
    * Throws unless both have the same items. Where a list is in the same order too, the result has
    * the wanted one, whose sums are known.
    */
-  private static Items checked(Items saved, Items wanted) {
-    Items all = new Items();
+  private static StateItems checked(StateItems saved, StateItems wanted) {
+    StateItems all = new StateItems();
     boolean isSame = saved.size() == wanted.size();
-    for (Map.Entry<Items.Key, List<?>> list : saved.lists().entrySet()) {
+    for (Map.Entry<StateItems.Key, List<?>> list : saved.lists().entrySet()) {
       ListEdit<Object> moves = ListEdit.between(wanted.get(list.getKey()), list.getValue());
       isSame &= new HashSet<>(moves.removed()).equals(new HashSet<>(moves.added()));
       all.put(list.getKey(), moves.isEmpty() ? wanted.get(list.getKey()) : list.getValue());
@@ -156,7 +156,7 @@ public final class Manifests {
     return all;
   }
 
-  private Manifest write(Items items, String folder) {
+  private Manifest write(StateItems items, String folder) {
     byte[] bytes = Zstd.compress(StateCodec.encode(items.toState(List.of())), 1);
     String path = folder + "/" + UUID.randomUUID() + Folders.MANIFEST;
     try (NewFile file = storage.create(path)) {
@@ -174,14 +174,14 @@ public final class Manifests {
     return (int) checksum.getValue();
   }
 
-  private Items load(Manifest.File manifest) {
+  private StateItems load(Manifest.File manifest) {
     byte[] bytes = new byte[manifest.size()];
     try (OpenFile file = storage.open(manifest.path())) {
       do {
         file.read(0, bytes, 0, bytes.length);
         if (checksumOf(bytes) == manifest.checksum()) {
           int size = Math.toIntExact(Zstd.getFrameContentSize(bytes));
-          return Items.of(StateCodec.decode(Zstd.decompress(bytes, size)));
+          return StateItems.of(StateCodec.decode(Zstd.decompress(bytes, size)));
         }
       } while (file.distrust());
     }

@@ -11,21 +11,21 @@ import java.util.stream.Stream;
  */
 public final class SavedState {
   final List<Manifest> manifests;
-  final Items inline;
+  final StateItems inline;
   private final State state;
 
-  SavedState(List<Manifest> manifests, Items inline) {
+  SavedState(List<Manifest> manifests, StateItems inline) {
     this(manifests, inline, joined(manifests, inline));
   }
 
-  SavedState(List<Manifest> manifests, Items inline, Items all) {
+  SavedState(List<Manifest> manifests, StateItems inline, StateItems all) {
     this.manifests = manifests;
     this.inline = inline;
     state = all.toState(manifests.stream().map(it -> it.file().path()).toList());
   }
 
-  static Items joined(List<Manifest> manifests, Items inline) {
-    return Items.joining(
+  static StateItems joined(List<Manifest> manifests, StateItems inline) {
+    return StateItems.joining(
         Stream.concat(manifests.stream().map(Manifest::live), Stream.of(inline)).toList());
   }
 
@@ -35,10 +35,10 @@ public final class SavedState {
 
   /** Adds a note that it does not have yet. */
   SavedState withNote(String name, byte[] note) {
-    Items added = Items.of(new State(Map.of(), Map.of(), Map.of(name, note)));
-    Items all = Items.of(state);
+    StateItems added = StateItems.of(new State(Map.of(), Map.of(), Map.of(name, note)));
+    StateItems all = StateItems.of(state);
     added.lists().forEach(all::put);
-    return new SavedState(manifests, Items.joining(List.of(inline, added)), all);
+    return new SavedState(manifests, StateItems.joining(List.of(inline, added)), all);
   }
 
   /** Returns what {@link Manifests#read} takes. */

@@ -16,7 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Some or all of a state's segments, notes and blob files, as lists that are all handled alike. */
-final class Items {
+final class StateItems {
   /** Manifests number their items in the order of these kinds, and then of the lists' names. */
   private enum Kind {
     SET,
@@ -30,8 +30,8 @@ final class Items {
       new TreeMap<>(Comparator.comparing(Key::kind).thenComparing(Key::name));
   private int size;
 
-  static Items of(State state) {
-    Items items = new Items();
+  static StateItems of(State state) {
+    StateItems items = new StateItems();
     state
         .sets()
         .forEach((name, segments) -> items.put(new Key(Kind.SET, name), SegmentList.of(segments)));
@@ -41,13 +41,13 @@ final class Items {
   }
 
   /** Joins the lists of the same key. */
-  static Items joining(List<Items> parts) {
+  static StateItems joining(List<StateItems> parts) {
     Map<Key, List<List<?>>> pieces = new HashMap<>();
-    for (Items part : parts) {
+    for (StateItems part : parts) {
       part.lists.forEach(
           (key, list) -> pieces.computeIfAbsent(key, none -> new ArrayList<>()).add(list));
     }
-    Items joined = new Items();
+    StateItems joined = new StateItems();
     pieces.forEach(
         (key, ofKey) -> {
           List<Object> all = new ArrayList<>(ofKey.stream().mapToInt(List::size).sum());
@@ -75,8 +75,8 @@ final class Items {
   }
 
   /** Returns the items whose numbers are not set. */
-  Items without(BitSet removed) {
-    Items left = new Items();
+  StateItems without(BitSet removed) {
+    StateItems left = new StateItems();
     int first = 0;
     for (Map.Entry<Key, List<?>> entry : lists.entrySet()) {
       List<?> list = entry.getValue();
@@ -92,15 +92,15 @@ final class Items {
   }
 
   /** Cuts the items, in order, into the fewest pieces of at most so many. */
-  List<Items> inPiecesOf(long most) {
+  List<StateItems> inPiecesOf(long most) {
     long count = (size + most - 1) / most;
-    List<Items> pieces = new ArrayList<>();
+    List<StateItems> pieces = new ArrayList<>();
     int room = 0;
     for (Map.Entry<Key, List<?>> entry : lists.entrySet()) {
       List<?> list = entry.getValue();
       for (int from = 0; from < list.size(); ) {
         if (room == 0) {
-          pieces.add(new Items());
+          pieces.add(new StateItems());
           room = (int) ((size + count - 1) / count);
         }
         int taken = Math.min(room, list.size() - from);
