@@ -11,7 +11,7 @@ import dev.deltaforge.formats.export.ReadableLines;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.protocol.json.Json;
-import dev.deltaforge.store.History;
+import dev.deltaforge.store.BatchLogComparison;
 import dev.deltaforge.store.RollbackTarget;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Privacy;
@@ -145,7 +145,7 @@ public record Salvage(Store old, Store restored, Path folder) {
         }
       }
     }
-    String kind = History.kindOf(receipt).toString();
+    String kind = BatchLogComparison.kindOf(receipt).toString();
     return new Lacking(
         receipt.id(),
         kind,

@@ -125,7 +125,7 @@ public final class Backlog {
         .filter(entry -> entry.accepted() > least)
         .flatMap(entry -> entry.receipts().stream())
         .filter(receipt -> receipt.number() <= upTo && receipt.input().isEmpty())
-        .filter(receipt -> History.kindOf(receipt) == Batch.Kind.ROLLBACK)
+        .filter(receipt -> BatchLogComparison.kindOf(receipt) == Batch.Kind.ROLLBACK)
         .mapToLong(BatchEntry.Receipt::number)
         .reduce(least, Math::max);
   }

@@ -381,8 +381,8 @@ public final class Store implements AutoCloseable {
   }
 
   /** Returns the way to compare this store's batches with another's. */
-  public History history() {
-    return new History(this, logs);
+  public BatchLogComparison history() {
+    return new BatchLogComparison(this, logs);
   }
 
   /** A clock that is behind must not put every upload behind the fence. */

@@ -16,13 +16,13 @@ import java.util.Optional;
 import java.util.Set;
 
 /** A store's log of batches, as a restore compares it with another store's . */
-public final class History {
+public final class BatchLogComparison {
   private static final int RECEIPTS_AT_ONCE = 10_000;
 
   private final Store store;
   private final StoreLogs logs;
 
-  History(Store store, StoreLogs logs) {
+  BatchLogComparison(Store store, StoreLogs logs) {
     this.store = store;
     this.logs = logs;
   }
