@@ -8,7 +8,7 @@ import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.store.Inventory;
+import dev.deltaforge.store.RequiredFiles;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
@@ -31,7 +31,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * Reads a store's {@link Inventory} against its checksums, without running the job. Backup, restore
+ * Reads a store's {@link RequiredFiles} against its checksums, without running the job. Backup, restore
  * and {@code verify} share it, so a backup that passes {@code verify} can be restored. The caller
  * chooses where the files are read, and which damage is a failure.
  */
@@ -74,7 +74,7 @@ public final class InventoryCheck {
   private final Store store;
   private final Phases phases;
   private final Reader reader;
-  private final Inventory inventory;
+  private final RequiredFiles inventory;
 
   /** Throws if the logs, the ids, the schemas or the code that the store runs are damaged. */
   public InventoryCheck(Store store, Phases phases, Reader reader) {

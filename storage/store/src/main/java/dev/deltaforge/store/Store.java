@@ -481,8 +481,8 @@ public final class Store implements AutoCloseable {
   }
 
   /** Returns what the store needs now. */
-  public Inventory inventory() {
-    return atHead(head -> new Inventory(this, logs, head));
+  public RequiredFiles inventory() {
+    return atHead(head -> new RequiredFiles(this, logs, head));
   }
 
   /** Returns the confirmed last slot of each log. While those stay, the store has not changed. */

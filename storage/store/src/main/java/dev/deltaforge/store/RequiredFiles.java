@@ -25,13 +25,13 @@ import java.util.TreeSet;
  * What a store needs, as of one look at its logs. Backup, restore and {@code verify} all go by this
  * list, and clean-up must spare all that is on it.
  */
-public final class Inventory {
+public final class RequiredFiles {
   private final Store store;
   private final StoreLogs logs;
   private final long head;
   private final List<Batch> pending;
 
-  Inventory(Store store, StoreLogs logs, Version head) {
+  RequiredFiles(Store store, StoreLogs logs, Version head) {
     this.store = store;
     this.logs = logs;
     this.head = head.number();
