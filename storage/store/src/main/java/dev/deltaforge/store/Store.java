@@ -544,8 +544,8 @@ public final class Store implements AutoCloseable {
   }
 
   /** Returns the way for a restored store to take over from the old one. */
-  public Succession succession() {
-    return new Succession(identity(), logs.batches(), new RestoreFence(this));
+  public TakeoverProtocol succession() {
+    return new TakeoverProtocol(identity(), logs.batches(), new RestoreFence(this));
   }
 
   /** Returns where the sources stand. */

@@ -9,12 +9,12 @@ import dev.deltaforge.store.model.StoreIdentity;
 import java.util.Optional;
 
 /** The steps by which the right to accept batches passes from a store to its restored copy. */
-public final class Succession {
+public final class TakeoverProtocol {
   private final StoreIdentity identity;
   private final BatchLog batches;
   private final RestoreFence restores;
 
-  Succession(StoreIdentity identity, BatchLog batches, RestoreFence restores) {
+  TakeoverProtocol(StoreIdentity identity, BatchLog batches, RestoreFence restores) {
     this.identity = identity;
     this.batches = batches;
     this.restores = restores;
