@@ -62,7 +62,7 @@ public final class DraftSweep {
   public List<String> garbage() {
     List<String> garbage = new ArrayList<>();
     for (String top : List.of(Folders.INPUT, Folders.STATE)) {
-      Sweeps.numberedIn(storage, top).stream()
+      SweepListings.numberedIn(storage, top).stream()
           .filter(folder -> Folders.numberIn(folder) <= goal.version())
           .filter(folder -> !Branches.owns(branches.after(), folder))
           .sorted(Comparator.comparingLong(Folders::numberIn))
@@ -128,7 +128,7 @@ public final class DraftSweep {
       return List.of(folder);
     }
     searched.add(folder);
-    return Sweeps.filesBesides(live, storage, folder);
+    return SweepListings.filesBesides(live, storage, folder);
   }
 
   /**

@@ -31,7 +31,7 @@ public final class IdSweep {
     logs.batches().drop(ids);
     List<String> live = ids.allSegments().stream().map(Segment::file).toList();
     // A file with a higher number may be one that another cleaner is still writing.
-    return Sweeps.numberedIn(storage, Folders.IDS).stream()
+    return SweepListings.numberedIn(storage, Folders.IDS).stream()
         .filter(file -> Folders.numberIn(file) <= ids.slot() && !live.contains(file))
         .toList();
   }

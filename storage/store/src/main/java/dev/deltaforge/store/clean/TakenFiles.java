@@ -57,7 +57,7 @@ public record TakenFiles(Storage storage, Inbox inbox, BatchLog batches) {
    */
   public List<Taken> findUnaccepted(Predicate<String> names, String own) {
     List<String> uploads =
-        Sweeps.numberedIn(storage, Folders.UPLOADS).stream()
+        SweepListings.numberedIn(storage, Folders.UPLOADS).stream()
             .filter(upload -> !upload.equals(own))
             .sorted(Comparator.comparingLong(Folders::numberIn).reversed())
             .toList();
@@ -198,7 +198,7 @@ public record TakenFiles(Storage storage, Inbox inbox, BatchLog batches) {
   }
 
   private List<String> heldBy(String upload) {
-    return Sweeps.filesBesides(Set.of(), storage, upload).stream()
+    return SweepListings.filesBesides(Set.of(), storage, upload).stream()
         .filter(TakenFiles::isTaken)
         .toList();
   }

@@ -81,7 +81,7 @@ public final class UploadSweep {
 
   /** Returns the folders and the packs. */
   private static List<String> uploadsIn(Storage storage) {
-    return Sweeps.filesBesides(Set.of(), storage, Folders.UPLOADS).stream()
+    return SweepListings.filesBesides(Set.of(), storage, Folders.UPLOADS).stream()
         .filter(path -> numberOf(path) >= 0)
         .toList();
   }

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Set;
 
 /** The listings that all sweeps use. Each gives whole paths. */
-final class Sweeps {
-  private Sweeps() {}
+final class SweepListings {
+  private SweepListings() {}
 
   /** Returns what the store itself has made in a folder. */
   static List<String> numberedIn(Storage storage, String folder) {
