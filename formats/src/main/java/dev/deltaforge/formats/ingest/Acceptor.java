@@ -7,7 +7,7 @@ import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
-import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.metadata.Refusal;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +22,7 @@ public interface Acceptor {
    *
    * @param heapBytes the acceptor's, which decides how large a record may be
    */
-  record Ticket(Outlook outlook, long heapBytes) {}
+  record Ticket(UploadContext outlook, long heapBytes) {}
 
   /**
    * Lines that are checked and durable, and are to become a batch.
@@ -31,7 +31,7 @@ public interface Acceptor {
    * @param files their parts all lie in one file of the store
    * @param reader a random name of the process that wrote the file
    */
-  record Handover(JointBatch batch, Outlook outlook, List<StagedBatch> files, String reader) {}
+  record Handover(JointBatch batch, UploadContext outlook, List<StagedBatch> files, String reader) {}
 
   /** Begins an upload. One of {@link #accept(Handover)} and {@link #end} should follow. */
   Ticket begin(String id);
@@ -55,5 +55,5 @@ public interface Acceptor {
   Optional<Receipt> refuse(Refusal refusal);
 
   /** Says that no run need wait for an upload. This neither waits nor fails. */
-  void end(Outlook outlook);
+  void end(UploadContext outlook);
 }

@@ -37,7 +37,7 @@ import dev.deltaforge.store.StorageClock;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.UploadFile;
 import dev.deltaforge.store.metadata.Attempt;
-import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.zset.SegmentWriter.Layout;
@@ -458,7 +458,7 @@ public final class Ingest implements AutoCloseable {
   /** As {@link Markings#begin}. */
   Marking markingOf(BatchIngestion ingestion, boolean isWholeBatch) {
     LongSupplier head =
-        () -> ingestion.upload().outlook().map(Outlook::version).orElseGet(store::peekHead);
+        () -> ingestion.upload().outlook().map(UploadContext::version).orElseGet(store::peekHead);
     return ingestion.isRepeat()
         ? Marking.NONE
         : markings.begin(

@@ -10,7 +10,7 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
-import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.UploadContext;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
@@ -125,7 +125,7 @@ final class Ingestions {
 
   private BatchIngestion begin(Submission submission, Optional<Receipt> earlier, Attempt attempt) {
     if (!hasBatches
-        && attempt.outlook().map(Outlook::accepted).orElseGet(store::peekAccepted) > 0) {
+        && attempt.outlook().map(UploadContext::accepted).orElseGet(store::peekAccepted) > 0) {
       hasBatches = true;
     }
     Optional<Supplier<JobCode>> later = hasBatches ? Optional.empty() : Optional.of(job);

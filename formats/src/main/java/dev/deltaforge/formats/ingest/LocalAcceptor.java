@@ -10,7 +10,7 @@ import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
-import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.model.Part;
 import java.time.Duration;
@@ -50,7 +50,7 @@ public final class LocalAcceptor implements Acceptor {
 
   @Override
   public Ticket begin(String id) {
-    Outlook outlook = store.outlook(id);
+    UploadContext outlook = store.outlook(id);
     var ended = new CompletableFuture<Void>();
     underWay.put(outlook.upload(), ended);
     count.accept(1);
@@ -101,7 +101,7 @@ public final class LocalAcceptor implements Acceptor {
   }
 
   @Override
-  public void end(Outlook outlook) {
+  public void end(UploadContext outlook) {
     Optional.ofNullable(underWay.get(outlook.upload())).ifPresent(ended -> ended.complete(null));
   }
 

@@ -13,7 +13,7 @@ import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.Attempt;
-import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.UploadContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -38,7 +38,7 @@ import java.util.stream.Stream;
  * @param knownBytes the size of the whole batch
  */
 public record ParseCall(
-    JointBatch batch, Outlook outlook, long knownBytes, List<StoredFile> files) {
+    JointBatch batch, UploadContext outlook, long knownBytes, List<StoredFile> files) {
   private static final long LEAST_BYTES = 4 << 20;
   private static final int CALLS_FOR_EACH_PROCESS = 4;
 
@@ -104,8 +104,8 @@ public record ParseCall(
     Store store = ingest.store();
     ingest.markings().share(ingestion.submission().id());
     ParseConfig config = ingestion.config(List.copyOf(files));
-    Outlook outlook =
-        new Outlook(
+    UploadContext outlook =
+        new UploadContext(
             ingestion.earlier().orElse(null),
             config.folder(),
             store.knownDeploymentNumber(),

@@ -13,7 +13,7 @@ import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
-import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.worker.leader.Lease;
 import dev.deltaforge.worker.link.Link;
@@ -90,7 +90,7 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
     private final UploadWait queue;
     private final BlockingQueue<Optional<Link.Question>> calls = new LinkedBlockingQueue<>();
     private final AtomicInteger waiting = new AtomicInteger();
-    private Outlook begun;
+    private UploadContext begun;
 
     Forwarding(InputStream body, UploadWait queue) {
       this.body = body;

@@ -15,7 +15,7 @@ import dev.deltaforge.server.peer.Calls;
 import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.server.peer.Roster;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
-import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.metadata.Refusal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -103,7 +103,7 @@ final class RemoteAcceptor implements Acceptor {
     peers.serve(REFUSE, Refusal.class, refusal -> acceptor.refuse(refusal).orElse(null));
     peers.serve(
         END,
-        Outlook.class,
+        UploadContext.class,
         outlook -> {
           acceptor.end(outlook);
           return null;
@@ -181,7 +181,7 @@ final class RemoteAcceptor implements Acceptor {
   }
 
   @Override
-  public void end(Outlook outlook) {
+  public void end(UploadContext outlook) {
     String url = begunAt.remove(outlook.upload());
     if (HERE.equals(url)) {
       own.orElseThrow().end(outlook);

@@ -16,7 +16,7 @@ import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.server.ingest.ForwardedUploads.Verb;
 import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
-import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.worker.link.Link;
 import java.io.IOException;
@@ -111,7 +111,7 @@ public final class UploadService implements BiConsumer<Link, Link.Question> {
 
     /** The server does that for any upload that it has not accepted. */
     @Override
-    public void end(Outlook outlook) {}
+    public void end(UploadContext outlook) {}
 
     @Override
     public void count(int change) {

@@ -3,14 +3,14 @@ package dev.deltaforge.store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.CoalescedCall;
-import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.metadata.StoreLogs;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Makes {@link Outlook}s. Uploads that begin together share their looks at the logs. Thread-safe.
+ * Makes {@link UploadContext}s. Uploads that begin together share their looks at the logs. Thread-safe.
  */
 final class Outlooks {
   private final StoreLogs logs;
@@ -26,9 +26,9 @@ final class Outlooks {
     looks = new CoalescedCall<>(any -> storage.each(heads, Supplier::get));
   }
 
-  Outlook of(String id, LongSupplier uploadNumber) {
+  UploadContext of(String id, LongSupplier uploadNumber) {
     List<Long> heads = looks.join(null);
-    return new Outlook(
+    return new UploadContext(
         logs.batches().knownReceipt(id).orElse(null),
         Folders.UPLOADS + "/" + Folders.uniqueName(uploadNumber.getAsLong()),
         heads.get(0),

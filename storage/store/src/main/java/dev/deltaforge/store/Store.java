@@ -18,7 +18,7 @@ import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.CopiedLogs;
 import dev.deltaforge.store.metadata.MendedTables;
-import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.metadata.RequestKeys;
 import dev.deltaforge.store.metadata.RetentionState;
@@ -276,14 +276,14 @@ public final class Store implements AutoCloseable {
   }
 
   /** Returns what an upload under this id must know, in whichever process it is read. */
-  public Outlook outlook(String id) {
-    Outlook outlook = outlooks.of(id, this::uploadNumber);
+  public UploadContext outlook(String id) {
+    UploadContext outlook = outlooks.of(id, this::uploadNumber);
     backlog().admit(id);
     return outlook;
   }
 
   /** Reads the deployment, unless this process knows one that is as new as the outlook's. */
-  public void follow(Outlook outlook) {
+  public void follow(UploadContext outlook) {
     if (knownDeploymentNumber() < outlook.deployment()) {
       deploymentSource.get().ifPresent(logs.deployment()::learn);
     }
@@ -310,7 +310,7 @@ public final class Store implements AutoCloseable {
   }
 
   /** Starts the file of the upload that an outlook names. */
-  public UploadFile fileOf(Outlook outlook) {
+  public UploadFile fileOf(UploadContext outlook) {
     return new UploadFile(storage, packs, outlook.upload());
   }
 

@@ -14,7 +14,7 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.BatchLog;
-import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ public final class Upload implements AutoCloseable {
     this.folder =
         attempt
             .outlook()
-            .map(Outlook::upload)
+            .map(UploadContext::upload)
             .orElseGet(() -> Folders.UPLOADS + "/" + Folders.uniqueName(number.getAsLong()));
   }
 
@@ -89,7 +89,7 @@ public final class Upload implements AutoCloseable {
   }
 
   /** Returns what its attempt was told of the logs. */
-  public Optional<Outlook> outlook() {
+  public Optional<UploadContext> outlook() {
     return attempt.outlook();
   }
 

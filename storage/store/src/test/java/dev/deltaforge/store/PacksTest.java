@@ -9,7 +9,7 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.PackName;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.Attempt;
-import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.Segment;
@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Timeout;
 class PacksTest {
   private final Disk disk = new Disk(1);
   private final Store store = Store.create(disk.connect(), 4);
-  private final Map<String, Outlook> outlooks = new ConcurrentHashMap<>();
+  private final Map<String, UploadContext> outlooks = new ConcurrentHashMap<>();
   private final Map<String, Batch> batches = new ConcurrentHashMap<>();
 
   /** Writes "a" alone. Meanwhile "b", "c" and "d" gather, and so share the next pack. */

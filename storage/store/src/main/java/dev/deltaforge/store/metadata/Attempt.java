@@ -30,7 +30,7 @@ public final class Attempt {
   private final String id;
   private final RequestKeys keys;
   private final Optional<Receipt> earlier;
-  private final Outlook outlook;
+  private final UploadContext outlook;
 
   /** So many of the id's refusals are known to be those of other requests. */
   private volatile int refusalsOfOthers;
@@ -42,7 +42,7 @@ public final class Attempt {
       String id,
       RequestKeys keys,
       Optional<Receipt> earlier,
-      Outlook outlook,
+      UploadContext outlook,
       int refusalsOfOthers) {
     this.outlook = outlook;
     this.id = id;
@@ -58,7 +58,7 @@ public final class Attempt {
 
   /** As the other {@code make}, for a log that another process may keep. */
   public static <T> T make(
-      Outlook outlook,
+      UploadContext outlook,
       String id,
       RequestKeys keys,
       Function<Refusal, Optional<Receipt>> refuse,
@@ -104,7 +104,7 @@ public final class Attempt {
   }
 
   /** Returns what it was told of the logs, unless it looks for itself. */
-  public Optional<Outlook> outlook() {
+  public Optional<UploadContext> outlook() {
     return Optional.ofNullable(outlook);
   }
 

@@ -12,5 +12,5 @@ import dev.deltaforge.store.metadata.BatchEntry.Receipt;
  * @param accepted how many batches there are
  * @param version the number of the newest version
  */
-public record Outlook(
+public record UploadContext(
     Receipt earlier, String upload, long deployment, long accepted, long version) {}
