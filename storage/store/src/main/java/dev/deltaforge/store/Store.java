@@ -59,7 +59,7 @@ public final class Store implements AutoCloseable {
   private final KeptVersions kept;
   private final OpenDrafts drafts;
   private final UploadHold hold;
-  private final Outlooks outlooks;
+  private final UploadContexts outlooks;
   private volatile Supplier<Optional<Register.Entry>> deploymentSource = Optional::empty;
   private final PackWriter packs;
   private volatile boolean isPastRestores;
@@ -79,7 +79,7 @@ public final class Store implements AutoCloseable {
         new KeptVersions(logs, new MendedTables(storage), new LeaseReleaser(storage), clock);
     this.drafts = new OpenDrafts(storage, logs);
     this.hold = new UploadHold(storage);
-    this.outlooks = new Outlooks(storage, logs);
+    this.outlooks = new UploadContexts(storage, logs);
     this.packs = new PackWriter(storage);
   }
 

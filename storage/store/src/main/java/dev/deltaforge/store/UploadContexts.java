@@ -12,11 +12,11 @@ import java.util.function.Supplier;
 /**
  * Makes {@link UploadContext}s. Uploads that begin together share their looks at the logs. Thread-safe.
  */
-final class Outlooks {
+final class UploadContexts {
   private final StoreLogs logs;
   private final CoalescedCall<Void, List<Long>> looks;
 
-  Outlooks(Storage storage, StoreLogs logs) {
+  UploadContexts(Storage storage, StoreLogs logs) {
     this.logs = logs;
     List<Supplier<Long>> heads =
         List.of(
