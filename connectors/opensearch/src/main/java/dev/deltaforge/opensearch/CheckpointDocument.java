@@ -56,7 +56,7 @@ record CheckpointDocument(SearchCluster cluster, String index) {
   }
 
   void createIndex() throws IOException {
-    Map<String, String> settings = new HashMap<>(Identities.DURABLE);
+    Map<String, String> settings = new HashMap<>(IndexIdentities.DURABLE);
     settings.putAll(Map.of("number_of_shards", "1", "auto_expand_replicas", "0-2"));
     SearchCluster.Answer answer =
         cluster.send(

@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
  * be swapped in later.
  *
  * <p>A snapshot takes each shard at its own moment. So the checkpoint's document has the identity
- * of each index, and a table with {@linkplain Identities another identity} is loaded again.
+ * of each index, and a table with {@linkplain IndexIdentities another identity} is loaded again.
  */
 final class OpenSearchSink implements Sink {
   private static final Pattern ANY_SINKS_INDEX =
@@ -46,7 +46,7 @@ final class OpenSearchSink implements Sink {
   private final Pattern ownName;
   private final CheckpointDocument checkpoint;
   private Saved saved = new Saved(null, Map.of());
-  private Identities planned;
+  private IndexIdentities planned;
 
   /** The identity of each of the step's indexes, from before any of the step's rows was sent. */
   private final Map<String, String> identities = new HashMap<>();
@@ -104,7 +104,7 @@ final class OpenSearchSink implements Sink {
     }
     var begun = new Saved(step.begun(), indexesDuring(step));
     if (!planned().isDurable(checkpoint.index())) {
-      cluster.ask("PUT", "/" + checkpoint.index() + "/_settings", Identities.DURABLE);
+      cluster.ask("PUT", "/" + checkpoint.index() + "/_settings", IndexIdentities.DURABLE);
     }
     if (step.before() == null) {
       checkpoint.createIndex();
@@ -120,10 +120,10 @@ final class OpenSearchSink implements Sink {
           "PUT",
           "/" + indexOf(table),
           Map.of(
-              "aliases", Map.of(writersAliasOf(table), Map.of()), "settings", Identities.DURABLE));
+              "aliases", Map.of(writersAliasOf(table), Map.of()), "settings", IndexIdentities.DURABLE));
       Mappings.complete(cluster, indexOf(table), table);
     }
-    Identities made = loaded.isEmpty() ? planned() : Identities.read(cluster, pattern());
+    IndexIdentities made = loaded.isEmpty() ? planned() : IndexIdentities.read(cluster, pattern());
     for (SinkTable table : step.tables()) {
       identities.put(indexOf(table), identityOf(table, step.loads(table) ? made : planned()));
     }
@@ -137,7 +137,7 @@ final class OpenSearchSink implements Sink {
   @Override
   public void commit(Step step, List<Receipt> receipts) throws IOException {
     // Listed before the check, so none is a later step's.
-    Identities now = Identities.read(cluster, pattern());
+    IndexIdentities now = IndexIdentities.read(cluster, pattern());
     // An index that was made after a later step began must never be swapped in.
     Saved begun =
         checkpoint.read().filter(it -> it.text().equals(step.begun())).orElseThrow(step::overtaken);
@@ -202,7 +202,7 @@ final class OpenSearchSink implements Sink {
   /** Names the live indexes too, so that the request fails if a load has just replaced one. */
   private void dropUnfinishedLoads(Step step, Saved begun) throws IOException {
     List<Index> earlier =
-        ownIndexes(Identities.list(cluster, pattern())).stream()
+        ownIndexes(IndexIdentities.list(cluster, pattern())).stream()
             .filter(index -> index.generation() < step.number() && belongs(index, step, begun))
             .toList();
     if (!earlier.stream().allMatch(Index::isLive)) {
@@ -269,9 +269,9 @@ final class OpenSearchSink implements Sink {
     }
   }
 
-  private Identities planned() throws IOException {
+  private IndexIdentities planned() throws IOException {
     if (planned == null) {
-      planned = Identities.read(cluster, pattern());
+      planned = IndexIdentities.read(cluster, pattern());
     }
     return planned;
   }
@@ -285,7 +285,7 @@ final class OpenSearchSink implements Sink {
   }
 
   /** The checkpoint's index may have been restored alone. */
-  private String identityOf(SinkTable table, Identities found) {
+  private String identityOf(SinkTable table, IndexIdentities found) {
     return found.of(indexOf(table)) + " " + found.of(checkpoint.index());
   }
 

@@ -16,14 +16,14 @@ import java.util.UUID;
  *
  * @param indexes the settings and aliases of each
  */
-record Identities(JsonNode indexes, JsonNode statistics) {
+record IndexIdentities(JsonNode indexes, JsonNode statistics) {
   private static final String DURABILITY = "index.translog.durability";
 
   /** The settings under which a confirmed write outlasts a crash. */
   static final Map<String, String> DURABLE = Map.of(DURABILITY, "request");
 
-  static Identities read(SearchCluster cluster, String pattern) throws IOException {
-    return new Identities(
+  static IndexIdentities read(SearchCluster cluster, String pattern) throws IOException {
+    return new IndexIdentities(
         list(cluster, pattern),
         cluster.ask(
             "GET",
