@@ -9,7 +9,7 @@ import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.SampleReport;
 import dev.deltaforge.engine.job.JobBinding;
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.report.Arrivals;
+import dev.deltaforge.engine.report.LastBatchTimes;
 import dev.deltaforge.engine.report.ShardRunner;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.NoiseReport;
@@ -232,7 +232,7 @@ public final class NextVersion implements AutoCloseable {
     SampleReport.after(base, result.state(), now)
         .ifPresent(sample -> saved.set(SampleReport.FIELD, Json.WIRE.tree(sample)));
     NoiseReport.addTo(saved, run, base, batches, result);
-    Arrivals.addTo(saved, base, batches, job.graph());
+    LastBatchTimes.addTo(saved, base, batches, job.graph());
     SourcePoint.addTo(saved, base, batches);
     Version version =
         new Version(

@@ -1,7 +1,7 @@
 package dev.deltaforge.server.routes;
 
 import dev.deltaforge.connect.ConnectorRegistry;
-import dev.deltaforge.engine.report.Arrivals;
+import dev.deltaforge.engine.report.LastBatchTimes;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.check.Holds;
@@ -67,7 +67,7 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
     this.wakeUp = wakeUp;
     version = new CoalescingReader<>(() -> unlessSealed(store::headUnshared), DEADLINE);
     position = new CoalescingReader<>(() -> unlessSealed(this::readPosition), DEADLINE);
-    arrivals = new CoalescingReader<>(new Arrivals(store)::latest, DEADLINE);
+    arrivals = new CoalescingReader<>(new LastBatchTimes(store)::latest, DEADLINE);
     unconfirmedVersion = new CoalescingReader<>(() -> unlessSealed(store::peekHead), DEADLINE);
   }
 

@@ -18,7 +18,7 @@ import java.util.function.BinaryOperator;
  * When each input last received a batch of lines. Each version's report carries these times
  * forward, since clean-up deletes the batches. Thread-safe.
  */
-public final class Arrivals {
+public final class LastBatchTimes {
   private static final String FIELD = "last_batches";
 
   /** Bounds what one call reads of a long backlog. */
@@ -28,7 +28,7 @@ public final class Arrivals {
   private final Map<String, Instant> pending = new HashMap<>();
   private long readUpTo;
 
-  public Arrivals(Store store) {
+  public LastBatchTimes(Store store) {
     this.store = store;
   }
 
