@@ -108,3 +108,34 @@
 | `Rollout`, `JobOrigin`; `HeldValues`; `Deployment.make`, `EarlierJobs`; `CostlySteps` | nested in `Deployment`; `DriftDetector.CapturedValues`; `DeploymentWriter`; part of `BackfillPlan` |
 | to salvage answers; to adopt another run's answers; the switch | to keep uncommitted answers; to import them; the cutover |
 | `RandomHeldValuesTest` | `RandomCapturedValuesTest` |
+| `Stops` (in `kafka`) | `KafkaErrors` |
+| `Rests` (in `intake`) | `PollBackoff` |
+| `Homes` (in `connect`) | `ConnectorLocation` |
+| `Replay` (in `run`) | `OperatorBackfill` |
+| `Replays` (in `run`) | `BackfillRun` |
+| `Strictness` (in `json`) | `LineValidation` |
+| `Marks` (in `kafka`) | `BatchMarks` |
+| `Notes` (in `kafka`) | `PositionEvidence` |
+| `Witnesses` (in `kafka`) | `LastMessageHashes` |
+| `Change` (in `kafka`) | `MessageChange` |
+| `Compaction` (in `kafka`) | `TombstoneGuard` |
+| `Fetcher` (in `kafka`) | `ConsumerThread` |
+| `Rewinds` (in `kafka`) | `RewindConsent` |
+| `Rivalry` (in `connect`) | `SinkContention` |
+| `Contents` (in `intake`) | `ContentIndex` |
+| `Repeats` (in `intake`) | `RepeatPolicy` |
+| `Skip` (in `intake`) | `SkippedRollback` |
+| `OrderMark` (in `batch`) | `OrderNote` |
+| `OriginalMark` (in `io`) | `CopyDetector` |
+| `Repeat` (in `ingest`) | `RepeatedBatch` |
+| `RightOfWay` (in `metadata`) | `SlowWriterPriority` |
+| `Origin` (in `metadata`) | `CopyOrigin` |
+| `Items` (in `metadata`) | `StateItems` |
+| `History` (in `store`) | `BatchLogComparison` |
+| `Inventory` (in `store`) | `RequiredFiles` |
+| `Succession` (in `store`) | `TakeoverProtocol` |
+| `Sweeps` (in `clean`) | `SweepListings` |
+| `Outlook` (in `metadata`) | `UploadContext` |
+| `Outlooks` (in `store`) | `UploadContexts` |
+| `Identities` (in `opensearch`) | `IndexIdentities` |
+| `Arrivals` (in `report`) | `LastBatchTimes` |

@@ -62,7 +62,8 @@ record ConnectorSettings(
     if (timeZone.isEmpty()) {
       throw new DoubtException(
           "has a timestamp without a zone",
-          "To name the zone of such columns, " + KafkaErrors.addAgainWith(TIME_ZONE + "=UTC or another"));
+          "To name the zone of such columns, "
+              + KafkaErrors.addAgainWith(TIME_ZONE + "=UTC or another"));
     }
     var local = LocalDateTime.ofInstant(sent, ZoneOffset.UTC);
     List<ZoneOffset> offsets = timeZone.get().getRules().getValidOffsets(local);

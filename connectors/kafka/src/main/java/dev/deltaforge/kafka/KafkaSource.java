@@ -117,7 +117,8 @@ final class KafkaSource implements Source {
   }
 
   /** Takes all that a replay or reload brings, which the intake accepts as one batch. */
-  private void rewind(Intake intake, Topic topic, Offsets from, Offsets to, TombstoneGuard compaction)
+  private void rewind(
+      Intake intake, Topic topic, Offsets from, Offsets to, TombstoneGuard compaction)
       throws IOException, InterruptedException, ExecutionException {
     var rewinds = new RewindConsent(intake, intake.rewind().orElseThrow(), topic, format);
     Offsets earliest = topic.earliest();
@@ -153,7 +154,9 @@ final class KafkaSource implements Source {
   }
 
   private long caughtUpMillis(Map<String, String> position) {
-    return position.equals(lastPosition) ? lastCaughtUpMillis : PositionEvidence.in(position).caughtUpMillis();
+    return position.equals(lastPosition)
+        ? lastCaughtUpMillis
+        : PositionEvidence.in(position).caughtUpMillis();
   }
 
   private Offsets startOf(Intake intake, Topic topic)
@@ -217,7 +220,8 @@ final class KafkaSource implements Source {
   }
 
   /** Returns the offsets that it has reached, which are {@code to} unless a message must wait. */
-  private Offsets take(Intake intake, Topic topic, Offsets from, Offsets to, TombstoneGuard compaction)
+  private Offsets take(
+      Intake intake, Topic topic, Offsets from, Offsets to, TombstoneGuard compaction)
       throws IOException, InterruptedException, ExecutionException {
     lastEnds = List.of();
     var converter = new MessageConverter(intake.input(), intake.fields(), format);

@@ -179,7 +179,8 @@ final class MessageConverter {
     requireObject(json);
     if (ChangeEvent.isEnvelope(value.value()) && !keys.areAllIn(value)) {
       throw new DoubtException(
-          "is one of Debezium's events", "To read those, " + KafkaErrors.addAgainWith("format=debezium"));
+          "is one of Debezium's events",
+          "To read those, " + KafkaErrors.addAgainWith("format=debezium"));
     }
     requireDeleteIsRead(value.value());
     change.keyForm = change.message.key() == null ? null : formOfKey(change, value);

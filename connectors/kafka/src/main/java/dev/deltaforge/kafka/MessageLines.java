@@ -63,7 +63,8 @@ final class MessageLines implements FileSource {
       intake.check(files);
     } catch (BatchRefusedException e) {
       BatchRefusedException.BadLine bad = e.badLine().orElseThrow(() -> e);
-      List<MessageChange> part = parts.get(Integer.parseInt(bad.place().file().substring(NAME.length())));
+      List<MessageChange> part =
+          parts.get(Integer.parseInt(bad.place().file().substring(NAME.length())));
       throw format.refusal(part.get((int) bad.place().number() - 1).message, bad.problem());
     }
     if (stop != null) {

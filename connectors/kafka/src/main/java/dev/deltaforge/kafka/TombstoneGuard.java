@@ -72,10 +72,12 @@ final class TombstoneGuard {
                 ? PositionEvidence.in(left).isMirror() && topic.isThatOf(left)
                 : saved.isMirror());
     this.caughtUpMillis = isFresh ? startMillis : caughtUpMillis;
-    hasStrays = saved.hasStrays() || (PositionEvidence.in(left).hasStrays() && topic.isThatOf(left));
+    hasStrays =
+        saved.hasStrays() || (PositionEvidence.in(left).hasStrays() && topic.isThatOf(left));
     retentionMillis = startRetentionMillis;
     if (!isFresh) {
-      lowerRetention(Math.min(saved.retentionMillis(), PositionEvidence.in(left).retentionMillis()));
+      lowerRetention(
+          Math.min(saved.retentionMillis(), PositionEvidence.in(left).retentionMillis()));
     }
     if (saved.owesProof()) {
       throw intake.lost("an earlier read of the compacted topic ended before its last check");
@@ -85,7 +87,8 @@ final class TombstoneGuard {
   PositionEvidence notes() {
     FirstRead underWay = hasPassedGap ? FirstRead.WITH_GAP : FirstRead.WITHOUT_GAP;
     FirstRead firstRead = isFirst && !hasCaughtUp ? underWay : FirstRead.ENDED;
-    return new PositionEvidence(caughtUpMillis, retentionMillis, isMirror, owesProof, hasStrays, firstRead);
+    return new PositionEvidence(
+        caughtUpMillis, retentionMillis, isMirror, owesProof, hasStrays, firstRead);
   }
 
   /**
@@ -101,7 +104,8 @@ final class TombstoneGuard {
       throws InterruptedException, ExecutionException {
     messages += batch.messages().size();
     hasStrays |=
-        retentionMillis != PositionEvidence.FOREVER && batch.messages().stream().anyMatch(topic::isStray);
+        retentionMillis != PositionEvidence.FOREVER
+            && batch.messages().stream().anyMatch(topic::isStray);
     if (batch.to().sum() - from.sum() > batch.messages().size()) {
       passGap();
     }
@@ -193,7 +197,8 @@ final class TombstoneGuard {
           The compacted topic has a gap in its unread offsets, which hides a delete if \
           delete.retention.ms was lowered meanwhile. The source has stopped. To declare that the \
           setting is never lower, %s. Otherwise use `source sync --reload`."""
-              .formatted(KafkaErrors.addAgainWith(MessageFormat.RETENTION + "=" + retentionMillis)));
+              .formatted(
+                  KafkaErrors.addAgainWith(MessageFormat.RETENTION + "=" + retentionMillis)));
     }
   }
 

@@ -161,7 +161,8 @@ final class TopicReader implements AutoCloseable {
     return new Offsets(topicId, queues.stream().map(PartitionQueue::position).toList());
   }
 
-  private List<Future<?>> onEachFetcher(BiFunction<ConsumerThread, List<PartitionQueue>, Future<?>> work) {
+  private List<Future<?>> onEachFetcher(
+      BiFunction<ConsumerThread, List<PartitionQueue>, Future<?>> work) {
     List<Future<?>> started = new ArrayList<>();
     queues.stream()
         .collect(Collectors.groupingBy(it -> it.id.partition() % fetchers.size()))

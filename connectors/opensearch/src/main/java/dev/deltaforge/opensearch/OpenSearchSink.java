@@ -120,7 +120,10 @@ final class OpenSearchSink implements Sink {
           "PUT",
           "/" + indexOf(table),
           Map.of(
-              "aliases", Map.of(writersAliasOf(table), Map.of()), "settings", IndexIdentities.DURABLE));
+              "aliases",
+              Map.of(writersAliasOf(table), Map.of()),
+              "settings",
+              IndexIdentities.DURABLE));
       Mappings.complete(cluster, indexOf(table), table);
     }
     IndexIdentities made = loaded.isEmpty() ? planned() : IndexIdentities.read(cluster, pattern());

@@ -18,8 +18,8 @@ final class Fork<T> implements Sink<T> {
   /** Branches that are united and divided again multiply their lanes. No wider fork is divided. */
   static final int MOST_LANES = 4096;
 
-  // So much copying, for each input record or key and for each of its further rows, is taken to
-  // cost less than making the rows again.
+  // Copy at most this much for each input record or key, and for each of its further rows. Beyond
+  // that, computing the rows again is cheaper.
   private static final long BYTES_A_KEY = 256 << 10;
   private static final long BYTES_A_ROW = 16 << 10;
 

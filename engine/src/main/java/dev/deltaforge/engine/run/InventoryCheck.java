@@ -31,9 +31,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * Reads a store's {@link RequiredFiles} against its checksums, without running the job. Backup, restore
- * and {@code verify} share it, so a backup that passes {@code verify} can be restored. The caller
- * chooses where the files are read, and which damage is a failure.
+ * Reads a store's {@link RequiredFiles} against its checksums, without running the job. Backup,
+ * restore and {@code verify} share it, so a backup that passes {@code verify} can be restored. The
+ * caller chooses where the files are read, and which damage is a failure.
  */
 public final class InventoryCheck {
   private static final int RANGES = 2 * Runtime.getRuntime().availableProcessors();

@@ -7,8 +7,8 @@ import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
-import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.metadata.Refusal;
+import dev.deltaforge.store.metadata.UploadContext;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,7 +31,8 @@ public interface Acceptor {
    * @param files their parts all lie in one file of the store
    * @param reader a random name of the process that wrote the file
    */
-  record Handover(JointBatch batch, UploadContext outlook, List<StagedBatch> files, String reader) {}
+  record Handover(
+      JointBatch batch, UploadContext outlook, List<StagedBatch> files, String reader) {}
 
   /** Begins an upload. One of {@link #accept(Handover)} and {@link #end} should follow. */
   Ticket begin(String id);

@@ -6,9 +6,9 @@ import dev.deltaforge.engine.operator.BackfillScope;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
+import dev.deltaforge.engine.run.BackfillRun;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.OperatorBackfill;
-import dev.deltaforge.engine.run.BackfillRun;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
@@ -113,12 +113,14 @@ public record Backfill(Start start, Function<Start, RunResult> rest) {
       step.planNodes().forEach(planNode -> empty.set(planNode.channel()));
     }
     for (PlannedStep step : plan.steps(StateAction.REBUILD)) {
-      OperatorBackfill nothing = new OperatorBackfill(new BackfillScope(empty, Set.of(), false), List.of());
+      OperatorBackfill nothing =
+          new OperatorBackfill(new BackfillScope(empty, Set.of(), false), List.of());
       step.planNodes().forEach(planNode -> byChannel.put(planNode.channel(), nothing));
     }
     for (PlannedStep input : plan.steps(StateAction.REMAP)) {
       byChannel.put(
-          input.main().channel(), new OperatorBackfill(new BackfillScope(empty, Set.of(), true), List.of()));
+          input.main().channel(),
+          new OperatorBackfill(new BackfillScope(empty, Set.of(), true), List.of()));
     }
     for (PlannedStep step : plan.steps(StateAction.REPLAY)) {
       for (Plan.PlanNode planNode : step.planNodes()) {
@@ -128,7 +130,8 @@ public record Backfill(Start start, Function<Start, RunResult> rest) {
               operator.sets().stream().filter(plan::keeps).collect(Collectors.toSet());
           byChannel.put(
               planNode.channel(),
-              new OperatorBackfill(new BackfillScope(empty, kept, false), base.segments(operator.set())));
+              new OperatorBackfill(
+                  new BackfillScope(empty, kept, false), base.segments(operator.set())));
         }
       }
     }

@@ -3,14 +3,15 @@ package dev.deltaforge.store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.CoalescedCall;
-import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.metadata.StoreLogs;
+import dev.deltaforge.store.metadata.UploadContext;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Makes {@link UploadContext}s. Uploads that begin together share their looks at the logs. Thread-safe.
+ * Makes {@link UploadContext}s. Uploads that begin together share their looks at the logs.
+ * Thread-safe.
  */
 final class UploadContexts {
   private final StoreLogs logs;

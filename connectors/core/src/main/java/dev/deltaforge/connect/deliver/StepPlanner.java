@@ -1,8 +1,8 @@
 package dev.deltaforge.connect.deliver;
 
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.connect.ConnectorLocation;
+import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.connect.sink.Step;

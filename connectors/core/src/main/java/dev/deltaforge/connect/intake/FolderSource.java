@@ -31,7 +31,10 @@ record FolderSource(WatchedFolder folder, RepeatPolicy repeats) implements Sourc
     @Override
     public Set<String> options() {
       return Set.of(
-          Sources.SKIP_REVISITS, Sources.IGNORE_TABLE_LOG, RepeatPolicy.OPTION, WatchedFolder.RENAMED);
+          Sources.SKIP_REVISITS,
+          Sources.IGNORE_TABLE_LOG,
+          RepeatPolicy.OPTION,
+          WatchedFolder.RENAMED);
     }
 
     @Override

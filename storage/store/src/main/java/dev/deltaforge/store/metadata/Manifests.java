@@ -39,7 +39,8 @@ public final class Manifests {
   private final Storage storage;
 
   /** States that are in memory share the items of their manifests. */
-  private final Cache<Manifest.File, StateItems> loaded = Caffeine.newBuilder().weakValues().build();
+  private final Cache<Manifest.File, StateItems> loaded =
+      Caffeine.newBuilder().weakValues().build();
 
   Manifests(Storage storage) {
     this.storage = storage;

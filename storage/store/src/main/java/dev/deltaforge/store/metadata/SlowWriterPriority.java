@@ -81,7 +81,8 @@ final class SlowWriterPriority {
     try {
       storage.delete(List.of(MARKER));
     } catch (DeltaForgeException e) {
-      LoggerFactory.getLogger(SlowWriterPriority.class).debug("Another writer will delete the marker.", e);
+      LoggerFactory.getLogger(SlowWriterPriority.class)
+          .debug("Another writer will delete the marker.", e);
     }
   }
 }

@@ -182,7 +182,8 @@ public record StoreLogs(
     Supplier<Optional<OptionalLong>> stamp =
         () -> storage.folders().map(it -> it.lastingStamp(logs.charter(home)));
     Optional<OptionalLong> opened = stamp.get();
-    Function<String, CopyOrigin.Charter> charterIn = it -> new CopyOrigin.Place(storage, logs, it).read();
+    Function<String, CopyOrigin.Charter> charterIn =
+        it -> new CopyOrigin.Place(storage, logs, it).read();
     CopyOrigin.Charter charter = charterIn.apply(home);
     check.accept(charter);
     var guard =
