@@ -8,6 +8,6 @@
 
 **Fix.** Messages over their partition's share have [a common budget](../memory-shares.md). Beyond it, a queue keeps only the timestamp, and the message is fetched again in its turn. A partition without room for a fetch is unassigned, not paused. `PollLimit` ends a poll by its bytes. More than two sources at once share the memory of two.
 
-**Test.** `PartitionQueueTest`, and `qa/defects/a-backlog-of-large-kafka-messages-exhausts-the-heap.py`. `KafkaSourceIT.largeMessagesOfManyPartitionsAreAllTakenInOrder` checks the order against a broker.
+**Test.** `PartitionQueueTest`, and `qa/defects/sources/a-backlog-of-large-kafka-messages-exhausts-the-heap.py`. `KafkaSourceIT.largeMessagesOfManyPartitionsAreAllTakenInOrder` checks the order against a broker.
 
 **Cost.** A deferred message crosses the network at least twice, and costs a round trip of its own. With more than one partition for each 32 MiB of heap, what was fetched ahead may be discarded.

@@ -8,6 +8,6 @@
 
 **Fix.** `StoreOwner` gives each new file and folder to the owner of `logs/charter`, if HDFS allows that. A log's epoch and entry are given away before they get their names. Another folder can stay the superuser's if the command is killed between the two calls.
 
-**Test.** `HdfsStorageIT.whatTheSuperuserMakesInAnotherUsersStoreIsThatUsers`, and `qa/defects/a-backup-by-hdfss-superuser-stops-the-stores-clean-up.py`.
+**Test.** `HdfsStorageIT.whatTheSuperuserMakesInAnotherUsersStoreIsThatUsers`, and `qa/defects/backups/a-backup-by-hdfss-superuser-stops-the-stores-clean-up.py`.
 
 **Cost.** One call to the NameNode for each connection that writes, and for the superuser two for each file.

@@ -8,6 +8,6 @@
 
 **Fix.** The launcher starts `PacedWorker`, a subclass of Spark's worker. After a burst it takes one launch in two seconds, whatever makes them fail. From a launch for which the disk took no folder, until it takes one, the worker sends no heartbeat. So the master gives it up after a minute, `cluster status` names it, and it returns by itself. To end the worker instead would leave it dead under `cluster up`, even after a disk that was only full. `node` also cuts logs while their daemons run.
 
-**Test.** `LaunchesTest`, `DaemonLogTest`, and `qa/defects/a-failed-scratch-disk-floods-the-lasting-disks-with-logs.py`.
+**Test.** `LaunchesTest`, `DaemonLogTest`, and `qa/defects/cluster/a-failed-scratch-disk-floods-the-lasting-disks-with-logs.py`.
 
 **Cost.** The subclass depends on internals of the bundled Spark. A cut can lose a few lines of a log.

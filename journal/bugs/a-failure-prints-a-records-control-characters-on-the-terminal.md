@@ -8,6 +8,6 @@
 
 **Fix.** It sanitizes each line of the message and of the stack trace.
 
-**Test.** `qa/defects/a-failure-prints-a-records-control-characters-on-the-terminal.py`.
+**Test.** `qa/defects/access/a-failure-prints-a-records-control-characters-on-the-terminal.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Every request writes the pin, for the longer of its own lease and what the monotonic clock says is left.
 
-**Test.** `qa/defects/a-pin-does-not-hold-after-a-fast-clock-was-put-right.py`, since it takes a process with a false clock.
+**Test.** `qa/defects/clocks/a-pin-does-not-hold-after-a-fast-clock-was-put-right.py`, since it takes a process with a false clock.
 
 **Cost.** A short pin within a longer one now costs a commit too.

@@ -8,6 +8,6 @@
 
 **Fix.** The example goes to the log.
 
-**Test.** `qa/defects/a-refused-snapshot-shows-a-writer-an-unpublished-key-and-value.py`.
+**Test.** `qa/defects/access/a-refused-snapshot-shows-a-writer-an-unpublished-key-and-value.py`.
 
 **Cost.** An admin who submits through a server must look in its log.

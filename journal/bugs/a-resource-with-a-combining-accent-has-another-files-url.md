@@ -8,6 +8,6 @@
 
 **Fix.** The name's own UTF-8 bytes are percent-encoded.
 
-**Test.** `qa/defects/a-resource-with-a-combining-accent-has-another-files-url.py`.
+**Test.** `qa/defects/sources/a-resource-with-a-combining-accent-has-another-files-url.py`.
 
 **Cost.** None.

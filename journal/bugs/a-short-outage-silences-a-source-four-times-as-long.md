@@ -8,6 +8,6 @@
 
 **Fix.** The rest goes by the quickest of the last 16 looks. A thread's CPU time would have missed the work of a listing on HDFS or S3.
 
-**Test.** `RestsTest` for the rule, and `qa/defects/a-short-outage-silences-a-source-four-times-as-long.py` for its use by a source.
+**Test.** `RestsTest` for the rule, and `qa/defects/sources/a-short-outage-silences-a-source-four-times-as-long.py` for its use by a source.
 
 **Cost.** A large folder is listed 16 times at the usual pace before the source slows down.

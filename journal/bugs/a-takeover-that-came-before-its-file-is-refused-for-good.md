@@ -17,4 +17,4 @@ The server sees the same bytes, log and files in both. It should accept the firs
 | Accept if no batch has come since the refusal | Not built. The copy would still take files that nobody offered, such as half of a folder as a snapshot. On a busy store it would help nobody. |
 | Tell the two apart by their connection or time of arrival | Not built. A proxy can hold a copy, and deliver it on a new connection. |
 
-**Test.** `qa/defects/a-takeover-that-came-before-its-file-is-refused-for-good.py` shows the first history, and `LateCopiesTest` holds the second.
+**Test.** `qa/defects/inbox/a-takeover-that-came-before-its-file-is-refused-for-good.py` shows the first history, and `LateCopiesTest` holds the second.

@@ -8,6 +8,6 @@
 
 **Fix.** The launcher's masters remember dead workers for good. A worker that registers replaces the dead one at its address, so the list stays short. A restart by `node` was the other option: it does nothing under `cluster up`, and has every machine poll the master.
 
-**Test.** `GeneratedSettingsTest.theMasterRemembersASilentWorkerForYears`, and `qa/defects/a-worker-that-was-paused-for-long-never-rejoins.py`.
+**Test.** `GeneratedSettingsTest.theMasterRemembersASilentWorkerForYears`, and `qa/defects/cluster/a-worker-that-was-paused-for-long-never-rejoins.py`.
 
 **Cost.** None.

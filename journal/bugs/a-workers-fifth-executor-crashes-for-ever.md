@@ -8,6 +8,6 @@
 
 **Fix.** Over four executors take any free ports, since a larger set of ports would move those of clusters that exist. An executor is sized by its own cores, as the manual says.
 
-**Test.** `GeneratedSettingsTest.eachOfAWorkersExecutorsHasAPortAndTheHeapOfItsOwnCores`, and `qa/defects/a-workers-fifth-executor-crashes-for-ever.py`.
+**Test.** `GeneratedSettingsTest.eachOfAWorkersExecutorsHasAPortAndTheHeapOfItsOwnCores`, and `qa/defects/cluster/a-workers-fifth-executor-crashes-for-ever.py`.
 
 **Cost.** Such a cluster needs all ports open between its machines.

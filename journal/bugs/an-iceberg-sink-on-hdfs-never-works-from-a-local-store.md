@@ -8,6 +8,6 @@
 
 **Fix.** `serve`, `sink` and `source` always get it.
 
-**Test.** `qa/defects/an-iceberg-sink-on-hdfs-never-works-from-a-local-store.py`, since it takes real processes.
+**Test.** `qa/defects/sinks/an-iceberg-sink-on-hdfs-never-works-from-a-local-store.py`, since it takes real processes.
 
 **Cost.** Four more jars on their class path.

@@ -8,6 +8,6 @@
 
 **Fix.** `node` looks after every daemon. Each names the files that only its start makes. If one is gone, `node` or `up` restarts the daemon, and `cluster status` on that machine says so meanwhile.
 
-**Test.** `MachinesTest.aWorkerServerOrIngestProcessThatHasLostItsSettingsIsStartedAfresh`, and `qa/defects/an-ingest-process-never-gets-over-a-lost-scratch-folder.py`.
+**Test.** `MachinesTest.aWorkerServerOrIngestProcessThatHasLostItsSettingsIsStartedAfresh`, and `qa/defects/cluster/an-ingest-process-never-gets-over-a-lost-scratch-folder.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An entry of the batch log counts its `further_parts`. The backlog holds as many parts as the heap has room for batches, and a run takes half of that. A correction passes this limit, which one batch may exceed by far. Entries of earlier releases have no count, so only the limit on a run applies to them.
 
-**Test.** `BacklogTest.theFilesOfBatchesCountTowardTheBacklogAndTheSizeOfARun`, and `qa/defects/batches-of-many-files-exhaust-the-heap-far-below-the-backlogs-limit.py`.
+**Test.** `BacklogTest.theFilesOfBatchesCountTowardTheBacklogAndTheSizeOfARun`, and `qa/defects/memory/batches-of-many-files-exhaust-the-heap-far-below-the-backlogs-limit.py`.
 
 **Cost.** That server answers 429 after about 100 such batches, until a run has published some.

@@ -8,6 +8,6 @@
 
 **Fix.** Until Spark reports its removal, the driver's answer to such an executor's regular question tells it to end itself.
 
-**Test.** `ExecutorDemandTest.executorThatOutlivesItsReturnIsToldToEndButNoHeirOfItsId`, and `qa/defects/borrowed-executors-are-held-for-good-after-a-masters-failover.py`.
+**Test.** `ExecutorDemandTest.executorThatOutlivesItsReturnIsToldToEndButNoHeirOfItsId`, and `qa/defects/cluster/borrowed-executors-are-held-for-good-after-a-masters-failover.py`.
 
 **Cost.** One more field in that answer.

@@ -8,6 +8,6 @@
 
 **Fix.** Those that have shown no right get a third of the descriptors, and the quietest is closed first.
 
-**Test.** `qa/defects/idle-connections-without-a-token-stop-a-server.py`.
+**Test.** `qa/defects/access/idle-connections-without-a-token-stop-a-server.py`.
 
 **Cost.** A burst of more new connections than that loses some, and their clients try again.

@@ -8,6 +8,6 @@
 
 **Fix.** `PartitionQueue.sizeOf` reads and counts the headers, and so does the limit on a poll.
 
-**Test.** `PartitionQueueTest.headersCountTowardAMessagesSize`, and `qa/defects/kafka-headers-exhaust-the-heap.py`.
+**Test.** `PartitionQueueTest.headersCountTowardAMessagesSize`, and `qa/defects/sources/kafka-headers-exhaust-the-heap.py`.
 
 **Cost.** Every header is copied once.

@@ -8,6 +8,6 @@
 
 **Fix.** `ZstdHeaders` learns each frame's window, and `ZstdWindows` takes those over 8 MiB from [a budget of the process](../memory-shares.md). That covers uploads, files and runs. The same uploads now all succeed within 2.1 GiB.
 
-**Test.** `UnzstdTest`, and `qa/defects/long-zstd-windows-take-more-memory-than-the-server-has.py`.
+**Test.** `UnzstdTest`, and `qa/defects/memory/long-zstd-windows-take-more-memory-than-the-server-has.py`.
 
 **Cost.** Under 768 MiB of heap, files with such windows are read one at a time. An upload that has waited for 60 s gets 429.

@@ -8,6 +8,6 @@
 
 **Fix.** `ShuffleWriter` charges them, and sends when the total is reached.
 
-**Test.** `qa/defects/many-built-in-sums-exhaust-a-small-heap.py`, since it takes a process with a small heap.
+**Test.** `qa/defects/memory/many-built-in-sums-exhaust-a-small-heap.py`, since it takes a process with a small heap.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An operator's filters share that eighth.
 
-**Test.** `qa/defects/many-rankings-of-one-total-exhaust-a-small-heap.py`, since it takes a process with a small heap.
+**Test.** `qa/defects/memory/many-rankings-of-one-total-exhaust-a-small-heap.py`, since it takes a process with a small heap.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It allows for the live table's size too, and the indexes are built before the primary key is dropped.
 
-**Test.** `qa/defects/one-long-url-stops-the-postgres-sink-of-a-large-table.py`, since it takes a real timeout.
+**Test.** `qa/defects/sinks/one-long-url-stops-the-postgres-sink-of-a-large-table.py`, since it takes a real timeout.
 
 **Cost.** None.

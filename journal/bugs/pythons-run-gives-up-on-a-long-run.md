@@ -8,6 +8,6 @@
 
 **Fix.** The probes ask whether the server holds the request, as Java's do. TCP's keep-alive covers a proxy that drops the header.
 
-**Test.** `ClientCases.aLongRunIsAskedAfterAndNotOrderedAgain`, and `qa/defects/pythons-run-gives-up-on-a-long-run.py`.
+**Test.** `ClientCases.aLongRunIsAskedAfterAndNotOrderedAgain`, and `qa/defects/clients/pythons-run-gives-up-on-a-long-run.py`.
 
 **Cost.** None.

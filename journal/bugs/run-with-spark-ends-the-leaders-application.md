@@ -8,6 +8,6 @@
 
 **Fix.** It is a guest, like [`verify`](verify-with-spark-ends-the-leaders-run.md). All such runs share one name, so a later one still takes the cores of a frozen one. A look at the election's folder would have missed a server without `--elect`.
 
-**Test.** `StandaloneIT.aGuestLeavesTheLeaderItsCores`, and `qa/defects/run-with-spark-ends-the-leaders-application.py`.
+**Test.** `StandaloneIT.aGuestLeavesTheLeaderItsCores`, and `qa/defects/cluster/run-with-spark-ends-the-leaders-application.py`.
 
 **Cost.** Where a server holds every core, even a frozen server, the command fails and says that Spark gives it no executor.

@@ -8,6 +8,6 @@
 
 **Fix.** A server advertises such a name's address, and does not start if the name has none. The client refuses such a URL with advice.
 
-**Test.** `ListenAddressTest`, `EndpointTest`, and `qa/defects/servers-with-an-underscore-in-their-name-never-reach-each-other.py`.
+**Test.** `ListenAddressTest`, `EndpointTest`, and `qa/defects/cluster/servers-with-an-underscore-in-their-name-never-reach-each-other.py`.
 
 **Cost.** None.

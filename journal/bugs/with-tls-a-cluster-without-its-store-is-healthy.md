@@ -8,6 +8,6 @@
 
 **Fix.** Under TLS it asks `/readyz`, which needs no token, and says only whether the server reaches its store and leads. It asks ingest processes whether they are listed. To trust the keystore's certificate would need that file and its password wherever `cluster status` runs.
 
-**Test.** `StoreCheckRouteTest`, and `qa/defects/with-tls-a-cluster-without-its-store-is-healthy.py`.
+**Test.** `StoreCheckRouteTest`, and `qa/defects/cluster/with-tls-a-cluster-without-its-store-is-healthy.py`.
 
 **Cost.** A client without a token can cause one look at the store a second.

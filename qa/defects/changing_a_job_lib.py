@@ -10,7 +10,6 @@ import subprocess
 import sys
 import tempfile
 import threading
-import time
 import urllib.request
 import zipfile
 
@@ -32,7 +31,7 @@ if "DEFECT_IS_ISOLATED" not in os.environ:
         for named in re.findall(r'"([\w.]+:[\w-]+:\d[\d.]+)"', script.read()):
             fetch(named, unused)
 
-from common import SCRIPT, WORK, attempt, broken, df, rows, write  # noqa: E402
+from common import SCRIPT, WORK, attempt, broken, df, rows, until, write  # noqa: E402
 
 TEMPORARY = f"{WORK}/tmp"
 os.mkdir(TEMPORARY)
@@ -86,14 +85,6 @@ def publish(store, job, jars, records, table, *flags):
     return failure_of(done) if done.returncode else rows(store, table)
 
 
-def within(seconds, probe):
-    """Returns the probe's first true result, or its last."""
-    end = time.time() + seconds
-    while not (result := probe()) and time.time() < end:
-        time.sleep(0.3)
-    return result
-
-
 def status(url):
     try:
         with urllib.request.urlopen(f"{url}/v1/status", timeout=30) as answer:
@@ -112,7 +103,7 @@ def serve(store, *flags):
     )
     atexit.register(server.kill)
     url = f"http://127.0.0.1:{port}"
-    return url if within(90, lambda: status(url)) else broken("the server did not start")
+    return url if until(lambda: status(url), 90) else broken("the server did not start")
 
 
 class Service(http.server.ThreadingHTTPServer):

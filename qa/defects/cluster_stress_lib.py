@@ -9,9 +9,8 @@ import time
 import urllib.error
 import urllib.request
 
-from common import SCRIPT, attempt, broken, df
+from common import SCRIPT, SMALL, attempt, broken, df
 
-SMALL = "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"
 os.environ["DELTAFORGE_JAVA_OPTS"] = f"-Xmx512m {SMALL}"
 began = time.time()
 

@@ -4,7 +4,7 @@ Kubernetes is a real control plane with a stand-in for the kubelet. Each pod has
 of its own, process id 1, the user 65534, a read-only root with the image's layout, its volumes, a mounted token, and
 restarts. The log of a pod is FOLDER/NAME.log."""
 import glob
-from common import ROOT, SCRIPT, WORK, broken
+from common import ROOT, SCRIPT, WORK, broken, until
 import base64
 import datetime
 import json
@@ -36,13 +36,6 @@ PODS = "/api/v1/namespaces/team/pods"
 
 def sh(command):
     subprocess.run(["bash", "-ec", command], check=True)
-
-
-def until(condition, seconds):
-    end = time.time() + seconds
-    while not (found := condition()) and time.time() < end:
-        time.sleep(0.5)
-    return found
 
 
 def call(method, url, body=None, token=None, timeout=60, context=None, headers={}):

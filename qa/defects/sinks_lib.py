@@ -316,13 +316,6 @@ def sync(store, *options):
     return " ".join(done.stderr.split())[-600:] or "failed" if done.returncode else ""
 
 
-def until(seconds, condition):
-    end = time.time() + seconds
-    while not (result := condition()) and time.time() < end:
-        time.sleep(0.2)
-    return result
-
-
 def server(store, port, *options):
     return serve(
         f"server{port}",

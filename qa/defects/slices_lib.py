@@ -1,8 +1,10 @@
-"""What the scripts on slices share."""
+"""Jobs that outgrow a small heap or scratch disk."""
+import json
 import os
 
-from common import attempt, build, df, write
-from journal_leads_lib import small_disk
+from common import SMALL, WORK, attempt, build, df, small_disk, use_java, write
+
+use_java(f"-Xmx700m {SMALL} -Djava.io.tmpdir={WORK}")
 
 # Each record shuffles 90 kB.
 WIDE = """p.output("rows", docs.flatMap(Row.class, (doc, out) -> {
@@ -33,6 +35,12 @@ def scratch(name, size):
     return dict(os.environ, DELTAFORGE_JAVA_OPTS=options)
 
 
-def told(*args, **options):
-    done = attempt(*args, **options)
-    return done.returncode, " ".join((done.stdout + done.stderr).split())
+def publish(store, job, records, tables, *flags, java):
+    """Runs a class of job.jar on one batch. Returns each table's rows in order, or the run's failure as a string."""
+    use_java("-Xmx1g -XX:ActiveProcessorCount=2")
+    df("init", store, "--pipeline", job, "--jar", "job.jar", "--partitions", "4", *flags)
+    df("submit", store, write(f"{store}.jsonl", records))
+    done = attempt("run", store, env=dict(os.environ, DELTAFORGE_JAVA_OPTS=f"{java} -XX:ActiveProcessorCount=2"))
+    if done.returncode:
+        return done.stderr[max(0, done.stderr.rfind("deltaforge:")):]
+    return {table: sorted(map(json.loads, df("get", store, table).splitlines()), key=json.dumps) for table in tables}
