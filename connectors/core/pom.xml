@@ -20,5 +20,10 @@
       <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,14 +1,9 @@
-package dev.deltaforge.cli;
+package dev.deltaforge.connect.intake;
 
+import static dev.deltaforge.protocol.Resume.REPLAY;
+import static dev.deltaforge.protocol.SyncRequest.Consent.CHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.deltaforge.lifecycle.deploy.Jobs;
-import dev.deltaforge.protocol.ConnectorSpec;
-import dev.deltaforge.protocol.Resume;
-import dev.deltaforge.protocol.SyncRequest;
-import dev.deltaforge.server.service.LocalService;
-import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Inbox;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
@@ -23,7 +18,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Writers that act during a listing, or that the source's process might not see. */
-class UnseenWritersTest extends SourceCase {
+class UnseenWritersTest extends FolderCase {
   private final Set<String> unseen = new HashSet<>();
   private boolean writesDuringAListing;
 
@@ -32,9 +27,9 @@ class UnseenWritersTest extends SourceCase {
     Files.createDirectory(drop.resolve("x"));
     Files.createDirectory(drop.resolve("y"));
     writesDuringAListing = true;
-    sync();
+    synced();
     assertThat(writesDuringAListing).isFalse();
-    assertThat(synced(store)).isEqualTo("a=2");
+    assertThat(synced()).isEqualTo("a=2");
   }
 
   @Test
@@ -42,11 +37,11 @@ class UnseenWritersTest extends SourceCase {
     arrive("1.jsonl", "a=1");
     arrive("2.jsonl", "a=2");
     unseen.add("1.jsonl");
-    assertThatThrownBy(this::sync).hasMessageContaining("1.jsonl may have a writer");
-    assertThat(accepted(store)).isZero();
+    assertThat(refusal()).contains("1.jsonl may have a writer");
+    assertThat(store.accepted()).isZero();
 
-    sync(SyncRequest.of(Resume.REPLAY).confirming(SyncRequest.Consent.CHANGED));
-    assertThat(published(store)).isEqualTo("a=2");
+    synced(REPLAY, CHANGED);
+    assertThat(published()).isEqualTo("a=2");
   }
 
   @Test
@@ -54,25 +49,17 @@ class UnseenWritersTest extends SourceCase {
     Files.setLastModifiedTime(
         Files.writeString(drop.resolve("a.csv"), "id,size\na,12\n"), FileTime.fromMillis(0));
     unseen.add("a.csv");
-    assertThatThrownBy(this::sync)
-        .hasMessageContainingAll("a.csv may have a writer", "renamed=true");
-    assertThat(accepted(store)).isZero();
+    assertThat(refusal()).contains("a.csv may have a writer", "renamed=true");
+    assertThat(store.accepted()).isZero();
 
-    Cli.json("source", "remove", store, "in");
-    Cli.json("source", "add", store, "in", "--from", drop, "--option", "renamed=true");
-    sync();
-    assertThat(published(store)).isEqualTo("a=12");
+    setOption("renamed", "true");
+    synced();
+    assertThat(published()).isEqualTo("a=12");
   }
 
-  private void sync() {
-    sync(SyncRequest.of(Resume.NONE));
-  }
-
-  private void sync(SyncRequest request) {
-    try (Store opened = Store.open(amended(Storage.class, Storage.at(store.toString())));
-        var service = LocalService.withoutRunner(opened, () -> Jobs.accepting(opened))) {
-      service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", request);
-    }
+  @Override
+  Storage storageOfSources() {
+    return amended(Storage.class, super.storageOfSources());
   }
 
   private <T> T amended(Class<T> type, T real) {
