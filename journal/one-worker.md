@@ -70,7 +70,7 @@ On the branch, the short fault campaign held every promise with the new worker k
 
 ## What is left, in order
 
-1. **Finish the branch for our launcher.** Run the long fault campaigns and the tests of operations, and move the scripts that strike an `executor` after a small run to the ingest process. Compare releases with `Release.fits`. Remove `Readiness` and `standby` from the election. The workers ignore `spark.deltaforge.recordBudget`, the caches' sizes and the injected faults.
+1. **Finish the branch for our launcher.** Run the long fault campaigns and the tests of operations, and move the scripts that strike an `executor` after a small run to the ingest process. That of the hung disk is done, and `a-leader-that-no-executor-reaches-gives-way-late` cannot test as it is.  Remove `Readiness` and `standby` from the election. The workers ignore `spark.deltaforge.recordBudget`, the caches' sizes and the injected faults.
 2. **Relays.** Each worker pushes to every other, so a run has 64 shards at most, which is too few for a large store. Take `Grid` from `aaaf6f824`, and let the store's size choose the number, as `PreferredWorkerCount` does.
 3. **The executor plug-in,** for a stock Spark: a `Worker` in `ExecutorSide`, and the kept executors as a `WorkerPool`. Its addresses change with each executor, but the count of deaths needs a constant number of shards.
 4. **Then delete** the preferred workers in `spark.placement`, the shuffle through the driver, inline relays and broadcasts, and the launcher's seats.

@@ -12,7 +12,7 @@ def works_without_one(name):
     os.mkdir(f"{WORK}/{name}")
     os.chdir(f"{WORK}/{name}")
     df("cluster", "new", "conf", "--control", ",".join(CONTROL), "--workers", ",".join(WORKERS), "--every", "off",
-       "--serve-option=--standby=false", *OPTIONS)
+       *OPTIONS)
     start()
     healthy() or broken("the cluster did not start")
     server = status()["servers"][0]

@@ -16,7 +16,7 @@ sh(
     " c/scratch/worker-3"
 )
 atexit.register(subprocess.run, ["umount", "-l", f"{WORK}/c/scratch/worker-3"])
-c = Cluster("c", "--every", "now", "--serve-option=--standby=false")
+c = Cluster("c", "--every", "now")
 c.publishes(c.submit("first", pages(100)), 90) or broken("no first version")
 
 

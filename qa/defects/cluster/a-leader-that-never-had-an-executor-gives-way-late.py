@@ -10,8 +10,7 @@ import re
 LIMIT, PATIENCE = 60, 240
 JOB = build("Pages", """record Page(String url, String html) {}
   public void define(Pipeline p) { p.output("bodies", p.input(Input.of("crawl", Page.class, "url")), "url"); }""")
-# With a standby, the next leader would have its executors before it is elected.
-STORE, SERVERS = up("--workers", "3", "--every", "now", "--partitions", "4", "--serve-option=--standby=false")
+STORE, SERVERS = up("--workers", "3", "--every", "now", "--partitions", "4")
 
 
 def publish(name, servers):

@@ -10,7 +10,7 @@ from cluster_stress_lib import Cluster, pages, say, sh
 import signal
 
 TIMEOUT = 4
-c = Cluster("c", "--every", "now", "--set", f"spark.worker.timeout={TIMEOUT}", "--serve-option=--standby=false")
+c = Cluster("c", "--every", "now", "--set", f"spark.worker.timeout={TIMEOUT}")
 c.publishes(c.submit("first", pages(100)), 90) or broken("no first version")
 
 

@@ -13,7 +13,7 @@ for it in DAEMONS:
     sh(f"truncate -s 200M {it}.img && mkfs.ext4 -q {it}.img"
        f" && mount --mkdir -o loop,errors=remount-ro {it}.img c/scratch/{it}")
     atexit.register(subprocess.run, ["umount", "-l", f"{WORK}/c/scratch/{it}"])
-c = Cluster("c", "--every", "now", "--serve-option=--standby=false")
+c = Cluster("c", "--every", "now")
 c.publishes(c.submit("first", pages(100)), 90) or broken("no first version")
 ingest = next(it for it in c.processes("ingest") if it["name"] == "ingest-3")
 

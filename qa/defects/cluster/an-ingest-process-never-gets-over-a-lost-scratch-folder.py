@@ -24,7 +24,6 @@ df(
     ",".join(WORKERS),
     "--every",
     "off",
-    "--serve-option=--standby=false",
     *OPTIONS,
 )
 start()

@@ -12,7 +12,6 @@ c = Cluster(
     "c",
     "--every",
     "off",
-    "--serve-option=--standby=false",
     *[f"--set=spark.deltaforge.{k}={v}" for k, v in SETTINGS.items()],
 )
 

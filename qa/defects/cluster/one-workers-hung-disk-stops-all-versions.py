@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One worker's scratch disk hangs, while its executor goes on sending heartbeats. Spark speculates only once half of
+"""One worker's scratch disk hangs, while its process goes on answering. A slow task is hedged only once half of
 a stage's tasks have finished, and so never in a stage of one task, such as the scan of a single batch. So the run
 waits for that disk without end, beside two idle workers. strace plays the disk. In the control three batches are
 pending, so that each stage has several tasks. Needs root, and strace."""
@@ -10,13 +10,13 @@ from cluster_stress_lib import Cluster, pages, say
 
 PATIENCE = 60
 CALLS = "?rename,?renameat,?renameat2,pwrite64"
-c = Cluster("c", "--every", "off", "--serve-option=--standby=false")
+c = Cluster("c", "--every", "off")
 c.submit("first", pages(300))
 c.http("POST", "/v1/runs")[0] == 200 or broken("no first version")
 
 
 def run_ends(host, batches):
-    executor = next(it["pid"] for it in c.processes("executor") if it["host"] == host)
+    executor = next(it["pid"] for it in c.processes("ingest") if it["host"] == host)
     hang = subprocess.Popen(
         [
             "strace",
@@ -50,7 +50,7 @@ def run_ends(host, batches):
     return status == 200
 
 
-HOSTS = [it["host"] for it in c.processes("executor")]
+HOSTS = [it["host"] for it in c.processes("ingest")]
 all(run_ends(host, 3) for host in HOSTS[:1]) or broken("the control")
 held = all(run_ends(host, 1) for host in reversed(HOSTS))
 verdict(

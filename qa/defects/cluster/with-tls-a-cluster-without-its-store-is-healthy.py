@@ -36,7 +36,6 @@ def stays_healthy(folder, *options):
         f"server=-Xmx600m {SMALL}",
         "--set",
         "spark.executor.memory=600m",
-        "--serve-option=--standby=false",
         *options,
     )
 

@@ -37,6 +37,7 @@ import dev.deltaforge.server.schedule.Signal;
 import dev.deltaforge.server.schedule.UnsavedRetention;
 import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.worker.leader.ClusterRunner;
 import dev.deltaforge.worker.leader.Lease;
 import dev.deltaforge.zset.io.FileIO;
 import java.time.Duration;
@@ -57,7 +58,9 @@ public final class Server implements AutoCloseable {
    * @param files through which readers get the store's segments, such as a cache
    * @param child parses the uploads, unless this process is to
    * @param job declares the inputs; it also makes the runs, unless the store has deployments
-   * @param runners is asked once for each term as leader
+   * @param runners is asked once for each term as leader, or with workers for each spell of large
+   *     work
+   * @param budgetOnWorkers the CPU time for one record, if resident workers may take small work
    */
   public record Backend(
       Store store,
@@ -65,15 +68,16 @@ public final class Server implements AutoCloseable {
       Ingest ingest,
       Optional<Supplier<Lease>> child,
       Supplier<JobCode> job,
-      Function<ExecutorWait, Runner> runners) {
-    /** Makes one without a child. */
+      Function<ExecutorWait, Runner> runners,
+      Optional<Duration> budgetOnWorkers) {
+    /** Makes one without workers. */
     public Backend(
         Store store,
         FileIO files,
         Ingest ingest,
         Supplier<JobCode> job,
         Function<ExecutorWait, Runner> runners) {
-      this(store, files, ingest, Optional.empty(), job, runners);
+      this(store, files, ingest, Optional.empty(), job, runners, Optional.empty());
     }
   }
 
@@ -143,7 +147,14 @@ public final class Server implements AutoCloseable {
         peers,
         () -> {
           var end = new CompletableFuture<Void>();
-          Supplier<Runner> runners = () -> runner(backend, watchdog.during(end));
+          Supplier<Runner> large = () -> runner(backend, watchdog.during(end));
+          Supplier<Runner> runners =
+              () ->
+                  backend
+                      .budgetOnWorkers()
+                      .<Runner>map(
+                          budget -> new ClusterRunner(uploads.newPool(), store, budget, large))
+                      .orElseGet(large);
           var leader = new LocalService(store, backend.job(), runners, settings.poison());
           leader.parseOn(uploads::parsers, uploads.childParser());
           leader.shareIngest(backend.ingest());

@@ -139,7 +139,8 @@ final class Rig implements AutoCloseable {
             store,
             ingest,
             Arrays.stream(servers).map(Server::url).toList(),
-            new ListenAddress("127.0.0.1", 0, new Tokens(environment), tls));
+            new ListenAddress("127.0.0.1", 0, new Tokens(environment), tls),
+            Optional.empty());
     List.<Runnable>of(store::close, ingest::close, process::close).forEach(closers::push);
     return process;
   }

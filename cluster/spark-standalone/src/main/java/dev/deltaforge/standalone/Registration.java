@@ -2,7 +2,6 @@ package dev.deltaforge.standalone;
 
 import dev.deltaforge.spark.spi.ClusterManager;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,9 +35,6 @@ final class Registration {
   private final ClusterManager.Listener runner;
   private volatile boolean hasBeenListed;
   private volatile boolean hasLed;
-
-  /** The standbys' applications that this one has seen as the leader, the newest last. */
-  private final List<String> standbys = new ArrayList<>();
 
   Registration(SparkContext spark, ClusterManager.Listener runner) {
     this.spark = spark;
@@ -100,28 +96,18 @@ final class Registration {
    * The master ends them, so their drivers need not answer. Their ages do not count, since those
    * come from several masters' clocks. An application that was ended ends no other.
    *
-   * <p>A new leader ends them all. Later it spares the newest standby, and guests too while it has
-   * executors.
+   * <p>A new leader ends them all. Later it spares guests while it has executors.
    */
   private synchronized void endOtherApplications(RpcEndpointRef master, MasterStateResponse state) {
-    List<ApplicationInfo> others =
-        Arrays.stream(state.activeApps()).filter(it -> displaces(it) && !isOwn(it)).toList();
-    List<String> standing =
-        others.stream()
-            .filter(it -> it.desc().name().equals(ClusterManager.standbyOf(spark.appName())))
+    if (hasLed && runner.hasExecutors()) {
+      return;
+    }
+    List<String> others =
+        Arrays.stream(state.activeApps())
+            .filter(it -> displaces(it) && !isOwn(it))
             .map(ApplicationInfo::id)
             .toList();
-    standbys.retainAll(standing);
-    standing.stream().filter(id -> !standbys.contains(id)).forEach(standbys::add);
-    List<String> ending =
-        new ArrayList<>(
-            hasLed && runner.hasExecutors()
-                ? standbys
-                : others.stream().map(ApplicationInfo::id).toList());
-    if (hasLed && !standbys.isEmpty()) {
-      ending.remove(standbys.get(standbys.size() - 1));
-    }
-    for (String id : ending) {
+    for (String id : others) {
       LOG.info("Ending {}, another application of this store", id);
       master.send(new UnregisterApplication(id));
     }

@@ -77,6 +77,16 @@ public final class TaskHost implements AutoCloseable {
     scratch = folder;
   }
 
+  /** Returns the store's files through this machine's cache. */
+  public FileIO cachedFiles() {
+    return cached;
+  }
+
+  /** Returns a place for blocks. */
+  public Spool newSpool() {
+    return new Spool(scratch, blockMemory);
+  }
+
   public int threads() {
     return threads;
   }

@@ -14,9 +14,4 @@ public interface ExecutorWait {
    * @param inVain for how long the cluster is known to have had workers, of which none has come
    */
   boolean goesOn(Duration inVain);
-
-  /** Returns whether the owner does not lead yet. Until it does, its runner displaces nobody. */
-  default boolean standsBy() {
-    return false;
-  }
 }

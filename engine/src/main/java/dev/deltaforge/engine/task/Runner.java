@@ -95,11 +95,6 @@ public interface Runner extends AutoCloseable {
     return workers();
   }
 
-  /** Returns whether all its workers have fallen silent, so that the fault is likely its own. */
-  default boolean isCutOff() {
-    return false;
-  }
-
   @Override
   void close();
 }

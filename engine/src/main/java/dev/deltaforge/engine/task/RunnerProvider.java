@@ -12,8 +12,7 @@ import java.util.ServiceLoader;
 public interface RunnerProvider {
   /**
    * Returns a runner on the cluster at {@code masterUrl}. It takes the cluster from any earlier
-   * runner of this store, so call it only as the leader or its {@linkplain ExecutorWait#standsBy
-   * standby}, and close it when leadership is lost.
+   * runner of this store, so call it only as the leader, and close it when leadership is lost.
    *
    * @param recordBudget the CPU time for one input record, if not as Spark's settings say
    */

@@ -13,7 +13,6 @@ import dev.deltaforge.faults.campaign.Campaign;
 import dev.deltaforge.faults.campaign.Fault;
 import dev.deltaforge.faults.campaign.Runs;
 import dev.deltaforge.faults.check.Report;
-import dev.deltaforge.faults.history.Clock;
 import dev.deltaforge.faults.history.Event.Acknowledged;
 import dev.deltaforge.faults.history.Event.Description;
 import dev.deltaforge.faults.history.Event.Sent;
@@ -46,8 +45,8 @@ class ClusterIT {
     try (Cluster cluster = new Cluster(CLI, folder.resolve("cluster"))) {
       cluster.start(Map.of());
       try (Campaign campaign = new Campaign(cluster, 1, folder.resolve("history.jsonl"))) {
-        standbysExecutorsOutliveTheLeader(cluster, campaign);
-        for (Aim aim : List.of(WORKER, LEADING_SERVER, ACTIVE_NAMENODE)) {
+        workersOutliveTheLeader(cluster, campaign);
+        for (Aim aim : List.of(Aim.INGEST, WORKER, LEADING_SERVER, ACTIVE_NAMENODE)) {
           publishesDespite(campaign, Fault.of("kill", aim, midRun(cluster, Signals::kill)));
           publishesDespite(campaign, Fault.of("freeze", aim, midRun(cluster, Signals::freeze)));
         }
@@ -69,18 +68,12 @@ class ClusterIT {
     assertSameDigestsOnOneMachine(report);
   }
 
-  private static void standbysExecutorsOutliveTheLeader(Cluster cluster, Campaign campaign) {
-    Clock.await(
-        "the standby's executors",
-        () -> {
-          cluster.start(Map.of());
-          return pidsOf(cluster, "standby-executor").size() == Cluster.WORKERS;
-        });
-    List<Long> spare = pidsOf(cluster, "standby-executor");
+  private static void workersOutliveTheLeader(Cluster cluster, Campaign campaign) {
+    List<Long> workers = pidsOf(cluster, "ingest");
 
     publishesDespite(campaign, Fault.of("kill", LEADING_SERVER, Signals::kill));
 
-    assertThat(pidsOf(cluster, "executor")).containsAll(spare);
+    assertThat(pidsOf(cluster, "ingest")).hasSize(Cluster.WORKERS).isEqualTo(workers);
   }
 
   private static List<Long> pidsOf(Cluster cluster, String role) {

@@ -43,7 +43,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A running ingest process. It takes uploads by a server's own routes, writes them to the store,
- * and has the leader commit them. It never leads, runs or answers a read, and it polls no storage.
+ * and has the leader commit them. It may run tasks too. It never leads or answers a read, and it
+ * polls no storage.
  */
 public final class IngestServer implements AutoCloseable {
   private static final int MOST_OPEN_FILES = 128;
@@ -56,11 +57,20 @@ public final class IngestServer implements AutoCloseable {
   private final Listener listener;
   private final OwnerSocket socket;
   private final SharedFiles files;
+  private final Optional<ResidentWorker> worker;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /** Starts listening. The store and the ingest stay the caller's to close. */
-  public IngestServer(Store store, Ingest ingest, List<String> servers, ListenAddress address) {
+  public IngestServer(
+      Store store,
+      Ingest ingest,
+      List<String> servers,
+      ListenAddress address,
+      Optional<ResidentWorker.Settings> tasks) {
     var peers = new Peers(store, address.tokens());
+    worker = tasks.map(settings -> new ResidentWorker(store, peers, address.host(), settings));
+    peers.serve(
+        ResidentWorker.TOPIC, String.class, url -> worker.map(it -> it.describe(url)).orElse(null));
     var calls = new Calls(peers);
     var roster = new Roster(System::nanoTime);
     socket = new OwnerSocket(peers, address.host());
@@ -106,6 +116,10 @@ public final class IngestServer implements AutoCloseable {
     leader.start(url);
   }
 
+  public Optional<ResidentWorker> worker() {
+    return worker;
+  }
+
   public String url() {
     return listener.url();
   }
@@ -127,6 +141,7 @@ public final class IngestServer implements AutoCloseable {
   public void close() {
     if (!closed.getAndSet(true)) {
       leader.close();
+      worker.ifPresent(ResidentWorker::close);
       listener.close();
       socket.close();
       files.close();

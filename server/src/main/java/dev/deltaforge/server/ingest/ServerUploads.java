@@ -30,6 +30,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.log.CoalescedCall;
 import dev.deltaforge.worker.leader.Lease;
+import dev.deltaforge.worker.leader.WorkerPool;
 import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,8 @@ public final class ServerUploads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ServerUploads.class);
 
   private final Election election;
+  private final Peers peers;
+  private final WorkerDirectory directory;
   private final Calls calls;
   private final Optional<ChildCalls> childCalls;
   private final OwnerSocket socket;
@@ -75,6 +78,8 @@ public final class ServerUploads implements AutoCloseable {
       String host) {
     jarReplicas = new JarReplicas(store.storage(), job);
     this.election = election;
+    this.peers = peers;
+    directory = new WorkerDirectory(peers, roster::urls);
     storeName = BatchRoutes.nameOf(store);
     calls = new Calls(peers);
     childCalls = child.map(ChildCalls::new);
@@ -166,6 +171,7 @@ public final class ServerUploads implements AutoCloseable {
         timer.scheduleWithFixedDelay(
             () -> {
               int processes = listings.join(null).size();
+              directory.members();
               if (election.leads()) {
                 jarReplicas.provideFor(processes);
               }
@@ -173,6 +179,11 @@ public final class ServerUploads implements AutoCloseable {
             millis,
             millis,
             TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the workers among the ingest processes, for one term as leader. */
+  public WorkerPool newPool() {
+    return new WorkerPool(directory::members, peers.linkSecret());
   }
 
   public Roster roster() {

@@ -132,6 +132,11 @@ public final class Peers {
     return new Datagrams(signer, address, handler);
   }
 
+  /** Returns the secret of the links between leaders and workers. */
+  public byte[] linkSecret() {
+    return signer.sign("links", new byte[0]);
+  }
+
   /** Returns the route by which calls arrive. */
   public Route route() {
     var limiter = new RequestLimiter("calls from its peers", 4096, 4096, Duration.ZERO);

@@ -8,6 +8,7 @@ import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.server.http.ListenAddress;
 import dev.deltaforge.server.ingest.IngestServer;
+import dev.deltaforge.server.ingest.ResidentWorker;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.NativeCode;
@@ -48,8 +49,24 @@ public final class IngestCommand extends Subcommand {
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  @Option(
+      names = "--task-port",
+      paramLabel = "N",
+      description =
+          "Also run the small runs of servers that have --spark, and take them on this port.")
+  Optional<Integer> taskPort;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "With --task-port: its partner is of another zone.")
+  String zone = "";
+
   @Override
   public Integer call() throws InterruptedException {
+    require(
+        taskPort.orElse(1) >= 1 && taskPort.orElse(1) <= 65535,
+        "--task-port must be from 1 to 65535.");
     require(threads >= 1, "--threads must be at least 1.");
     List<String> urls = servers.stream().map(url -> url.strip().replaceAll("/+$", "")).toList();
     require(
@@ -69,7 +86,13 @@ public final class IngestCommand extends Subcommand {
     for (boolean isFirst = true; next.isPresent(); isFirst = false) {
       Store store = next.get();
       Ingest ingest = Jobs.ingest(store, threads);
-      try (var server = new IngestServer(store, ingest, urls, address)) {
+      try (var server =
+          new IngestServer(
+              store,
+              ingest,
+              urls,
+              address,
+              taskPort.map(port -> new ResidentWorker.Settings(port, zone, threads)))) {
         if (isFirst) {
           report(
               Map.of("url", server.url()),
@@ -80,6 +103,9 @@ public final class IngestCommand extends Subcommand {
                   address.host(), port, address.tokens(), address.tls(), address.advertised());
         }
         next = awaitNextStore(store, server, stop);
+        if (retirement.isDone() && server.worker().isPresent()) {
+          server.worker().get().retire(retirement.join());
+        }
       }
       if (next.isPresent()) {
         ingest.close();

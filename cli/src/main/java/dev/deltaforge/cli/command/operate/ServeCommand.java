@@ -17,7 +17,6 @@ import dev.deltaforge.server.election.SingleServerElection;
 import dev.deltaforge.server.election.StoreElection;
 import dev.deltaforge.server.http.ListenAddress;
 import dev.deltaforge.server.schedule.Schedule;
-import dev.deltaforge.server.standby.Standby;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.DiskCache;
 import dev.deltaforge.store.io.Storage;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
-import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -100,17 +98,6 @@ public final class ServeCommand extends Subcommand {
   boolean elects;
 
   /**
-   * Cuts what a lost leader adds to a tick from about 11 s to 1. It is off by default because each
-   * worker needs room for a second executor. Our launcher makes that room, and turns it on. See
-   * journal/standby.md.
-   */
-  @Option(
-      names = "--standby",
-      description =
-          "As the next in line, hold warm executors. Needs --elect and --spark spark://….")
-  boolean standsBy;
-
-  /**
    * Off by default, because it lets a request write files outside the store. Set it when a table is
    * too large to export through one client, so that the cluster writes it in parallel. See
    * docs/operations/security.md.
@@ -124,9 +111,7 @@ public final class ServeCommand extends Subcommand {
   @Override
   public Integer call() throws InterruptedException {
     require(threads >= 1, "--threads must be at least 1.");
-    require(
-        !standsBy || (elects && spark.orElse("").startsWith("spark://")),
-        "--standby needs --elect, and a standalone master as --spark.");
+
     ListenAddress address = listen.address();
     var settings =
         new ServerSettings(
@@ -146,11 +131,7 @@ public final class ServeCommand extends Subcommand {
     child.ifPresent(ChildWorker::start);
     Election election =
         elects ? new StoreElection(store) : new SingleServerElection(store.storage());
-    Function<ExecutorWait, Runner> fresh = wait -> runner(store, budget, child, wait);
-    Optional<Standby> standby =
-        standsBy && election instanceof StoreElection shared
-            ? Optional.of(new Standby(shared, store, () -> Jobs.accepting(store), fresh))
-            : Optional.empty();
+
     var backend =
         new Server.Backend(
             store,
@@ -162,8 +143,9 @@ public final class ServeCommand extends Subcommand {
               // Only as the server begins to lead, so that no other server changes the leader's
               // job.
               Jobs.followUpgrade(store);
-              return standby.isPresent() ? standby.get().runnerFor(term) : fresh.apply(term);
-            });
+              return runner(store, budget, child, term);
+            },
+            spark.map(any -> budget.orElse(TaskSupervisor.DEFAULT_RECORD_BUDGET)));
     CountDownLatch stop = stopSignal();
     try (var server = new Server(backend, election, settings)) {
       report(
@@ -172,7 +154,6 @@ public final class ServeCommand extends Subcommand {
       // The server's own looks at the logs notice a store that has been replaced.
       store.identityGuard().whenStopped(stop::countDown);
       stop.await();
-      standby.ifPresent(Standby::close);
     } finally {
       child.ifPresent(ChildWorker::close);
     }

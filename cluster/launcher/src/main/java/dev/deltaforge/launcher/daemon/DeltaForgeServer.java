@@ -15,7 +15,6 @@ import dev.deltaforge.launcher.description.Topology;
 import dev.deltaforge.launcher.process.JavaCommand;
 import dev.deltaforge.launcher.process.Probe;
 import dev.deltaforge.launcher.settings.HadoopSettings;
-import dev.deltaforge.launcher.settings.Seats;
 import dev.deltaforge.launcher.settings.SparkSettings;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -60,11 +59,7 @@ public final class DeltaForgeServer extends Program {
             .arguments("--host", daemon.host(), "--port", daemon.port("http"))
             .arguments("--every", cluster.description().every())
             .arguments(cluster.description().serveOptions().toArray());
-    if (new Seats(cluster.description()).areUsed()
-        && cluster.description().serveOptions().stream()
-            .noneMatch(it -> it.startsWith("--standby"))) {
-      serve.arguments("--standby");
-    }
+
     if (cluster.description().onPoison() != null) {
       serve.arguments("--on-poison", cluster.description().onPoison());
     }

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Takes uploads beside a worker. It is no part of the executor, so a poison record spares it. */
+/** The resident worker: it takes uploads and small runs, and outlives leaders. */
 final class IngestProcess extends Program {
   private static final String KEYSTORE = "--tls-keystore";
 
@@ -48,9 +48,17 @@ final class IngestProcess extends Program {
     Path conf = cluster.conf(daemon);
     HadoopSettings.writeForExecutor(cluster, conf);
     DiskFiles.write(conf.resolve(STARTED), toStart());
+    int cores = cluster.description().workerCores();
+    // Its machine's executors leave the files of a full run there.
+    Daemon executors =
+        cluster.topology().of(Role.WORKER).stream()
+            .filter(it -> it.host().equals(daemon.host()))
+            .findFirst()
+            .orElse(daemon);
     JavaCommand ingest =
         JavaCommand.onSpark(cluster, daemon)
-            .tuned("-XX:+UseSerialGC -Xms256m -Xmn48m -Xmx512m")
+            .tuned(cores == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC")
+            .tuned("-Xms256m -Xmx%sg -XX:ActiveProcessorCount=%s".formatted(cores, cores))
             .tuned(FEW_COMPILATIONS)
             .tuned(EARLY_COMPILATION)
             .environment("HADOOP_CONF_DIR", conf)
@@ -58,7 +66,10 @@ final class IngestProcess extends Program {
             .arguments("dev.deltaforge.cli.Main", "ingest", cluster.topology().storeUrl())
             .arguments("--servers", String.join(",", ClientAccess.servers(cluster)))
             .arguments("--host", daemon.host(), "--port", daemon.port("http"))
-            .arguments("--threads", cluster.description().workerCores());
+            .environment("DELTAFORGE_CACHE_DIR", cluster.scratch(executors).resolve("cache"))
+            .arguments("--task-port", daemon.port("tasks"), "--threads", cores);
+    Optional.ofNullable(cluster.topology().zoneByHost().get(daemon.host()))
+        .ifPresent(zone -> ingest.arguments("--zone", zone));
     keystore().ifPresent(file -> ingest.arguments(KEYSTORE, file));
     ClientAccess.tokens(cluster).forEach(ingest::environment);
     return ingest;

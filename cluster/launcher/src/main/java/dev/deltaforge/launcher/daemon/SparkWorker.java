@@ -20,7 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Starts an executor for the leading server, and one for its standby. They inherit its environment.
+ * Starts an executor for the leading server while it has large work. That inherits its environment.
  */
 final class SparkWorker extends Program {
   SparkWorker(ClusterFolder cluster, Daemon daemon) {

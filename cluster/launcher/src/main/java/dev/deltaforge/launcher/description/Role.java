@@ -14,8 +14,8 @@ public enum Role {
   MASTER("rpc", "http"),
   WORKER("rpc", "http", "executor"),
   SERVER("http", "driver", "blocks"),
-  /** Takes uploads on a worker's machine. */
-  INGEST("http");
+  /** Takes uploads and small runs on a worker's machine. */
+  INGEST("http", "tasks");
 
   /**
    * The last port of a role is spare, for an executor or a driver that starts while the one before

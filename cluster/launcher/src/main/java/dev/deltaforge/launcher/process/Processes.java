@@ -47,15 +47,6 @@ public final class Processes {
     return MARK + cluster.folder().resolve(daemon.name());
   }
 
-  /** Returns the JVM option by which a server's executors are known. */
-  public static String driverMark(Daemon server) {
-    return "-Ddeltaforge.driver=" + server.name();
-  }
-
-  public boolean isExecutorFor(Daemon server, ProcessHandle executor) {
-    return commandLines.get(executor).contains(driverMark(server) + " ");
-  }
-
   public Optional<ProcessHandle> find(Daemon daemon) {
     List<ProcessHandle> marked = containing(mark(cluster, daemon) + " ");
     // For an instant, a child that a daemon forks looks like the daemon.

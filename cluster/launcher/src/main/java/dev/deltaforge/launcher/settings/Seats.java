@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * Gives the leader and its standby one executor each on every worker.
+ * Gives a leader one executor on every worker, even while the last leader's is still ending.
  *
  * <p>A worker offers Spark twice its cores, and Spark's master would give them all to the first
  * application. So a worker also has one of each <em>seat</em>, which is a custom resource to Spark,

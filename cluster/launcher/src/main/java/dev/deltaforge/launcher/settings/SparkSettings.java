@@ -5,7 +5,6 @@ import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.process.JavaCommand;
-import dev.deltaforge.launcher.process.Processes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -62,7 +61,6 @@ public final class SparkSettings {
     String executorOptions =
         String.join(
             " ",
-            server.map(Processes::driverMark).orElse(""),
             cores == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
             JavaCommand.FIXED_LOCALE,
             JavaCommand.FEW_WAKE_UPS,

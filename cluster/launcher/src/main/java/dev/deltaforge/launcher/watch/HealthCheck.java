@@ -226,15 +226,10 @@ final class HealthCheck {
   }
 
   private Entry executor(Daemon worker, ProcessHandle process) {
-    boolean standsBy =
-        topology.of(Role.SERVER).stream()
-            .anyMatch(
-                it ->
-                    DeltaForgeServer.FOLLOWER.equals(states.get(it))
-                        && processes.isExecutorFor(it, process));
+
     return new Entry(
-        "executor-" + worker.number() + (standsBy ? "-standby" : ""),
-        standsBy ? "standby-executor" : "executor",
+        "executor-" + worker.number(),
+        "executor",
         process.pid(),
         "running",
         worker.host(),

@@ -2,8 +2,8 @@ package dev.deltaforge.spark.placement;
 
 import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.store.io.Folders;
-import java.io.Serializable;
-import java.util.ArrayList;
+import dev.deltaforge.worker.task.FileList;
+import dev.deltaforge.worker.task.FileToCache;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,46 +15,6 @@ import java.util.stream.Stream;
  * Thread-safe.
  */
 public final class CacheAssignment {
-  /** Of a file that spans more shards, each would use too little. */
-  private static final int MOST_SHARDS = 2;
-
-  /**
-   * One executor's files.
-   *
-   * @param own those of the shards that it runs
-   * @param standby those of shards that it may have to take over. Kept input is left out, as it is
-   *     large and seldom probed
-   */
-  public record FileList(List<FileToCache> own, List<FileToCache> standby) implements Serializable {
-    static final FileList NONE = new FileList(List.of(), List.of());
-
-    public boolean isEmpty() {
-      return own.isEmpty() && standby.isEmpty();
-    }
-
-    /** Returns as many of the first own files as a cache of this size has room for. */
-    public List<FileToCache> ownWithin(long cacheBytes) {
-      long room =
-          cacheBytes - standbyWithin(cacheBytes).stream().mapToLong(FileToCache::length).sum();
-      int count = 0;
-      while (count < own.size() && own.get(count).length() <= room) {
-        room -= own.get(count++).length();
-      }
-      return own.subList(0, count);
-    }
-
-    /**
-     * Returns the standby files, or none if they might push other derived files out of the cache.
-     */
-    public List<FileToCache> standbyWithin(long cacheBytes) {
-      long bytes =
-          Stream.concat(own.stream(), standby.stream())
-              .filter(file -> Folders.isDerived(file.path()))
-              .mapToLong(FileToCache::length)
-              .sum();
-      return bytes <= cacheBytes / 2 ? standby : List.of();
-    }
-  }
 
   private List<FileToCache> files = List.of();
   private ShardAssignment assignedWith;
@@ -84,9 +44,7 @@ public final class CacheAssignment {
     unsent.clear();
     Shards shards = assignment.shards();
     for (FileToCache file : files) {
-      int first = shards.of(file.firstPartition());
-      int last = shards.of(file.lastPartition());
-      for (int shard = first; shard <= last && last - first < MOST_SHARDS; shard++) {
+      for (int shard : file.shardsIn(shards)) {
         List<String> preferred = assignment.executors(shard, shards.count());
         filesOf(preferred).ifPresent(list -> list.own().add(file));
         if (Folders.isDerived(file.path())) {
@@ -102,9 +60,6 @@ public final class CacheAssignment {
   private Optional<FileList> filesOf(List<String> executors) {
     return executors.stream()
         .findFirst()
-        .map(
-            first ->
-                unsent.computeIfAbsent(
-                    first, id -> new FileList(new ArrayList<>(), new ArrayList<>())));
+        .map(first -> unsent.computeIfAbsent(first, id -> FileList.empty()));
   }
 }

@@ -4,6 +4,7 @@ import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.spark.spi.RunnerState;
+import dev.deltaforge.worker.task.FileList;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.scheduler.SparkListener;
@@ -40,7 +40,6 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   private final Exclusions exclusions;
   private final Map<String, Instant> excludedUntil = new HashMap<>();
   private volatile boolean isCutOff;
-  private volatile BooleanSupplier standsBy = () -> false;
   private int preferredWorkers = Integer.MAX_VALUE;
   private long smallRunBytes = Long.MAX_VALUE;
   private Set<String> slowHosts = Set.of();
@@ -176,15 +175,9 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
     }
   }
 
-  /** While that holds no run depends on any executor, so they all call the driver seldom. */
-  public void standByWhile(BooleanSupplier condition) {
-    standsBy = condition;
-  }
-
   /** Returns whether an executor caches state, or may have to before long. */
   public synchronized boolean cachesState(String executor) {
-    return !standsBy.getAsBoolean()
-        && (cacheAssignment.isEmpty() || assignment().dependOn(executor));
+    return cacheAssignment.isEmpty() || assignment().dependOn(executor);
   }
 
   @Override
@@ -203,8 +196,7 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
 
   @Override
   public synchronized boolean needs(String executor) {
-    return workInProgress.usesAnyWorker()
-        || (!standsBy.getAsBoolean() && assignment().dependOn(executor));
+    return workInProgress.usesAnyWorker() || assignment().dependOn(executor);
   }
 
   @Override
@@ -284,11 +276,11 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   }
 
   /** Returns the files that an executor should hold, or none if it has been told already. */
-  public synchronized CacheAssignment.FileList updateFor(String executor) {
+  public synchronized FileList updateFor(String executor) {
     // Otherwise the assignment would be computed again for each executor that joins a new
     // application.
     return cacheAssignment.isEmpty()
-        ? CacheAssignment.FileList.NONE
+        ? FileList.NONE
         : cacheAssignment.updateFor(executor, assignment());
   }
 

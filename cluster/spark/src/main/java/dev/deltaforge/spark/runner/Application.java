@@ -62,9 +62,7 @@ final class Application implements AutoCloseable {
   static Application start(
       SparkConf settings, int preferredWorkers, Set<String> slowHosts, ExecutorWait wait) {
     SparkConf conf = settings.clone();
-    if (wait.standsBy()) {
-      conf.setAppName(ClusterManager.standbyOf(conf.get("spark.app.name")));
-    }
+
     SharedCluster.of(conf)
         .map(shared -> Math.min(preferredWorkers, shared.mostExecutors()))
         .ifPresent(kept -> conf.set("spark.executor.instances", "" + kept));
@@ -80,7 +78,7 @@ final class Application implements AutoCloseable {
       spark = connect(conf, manager);
       application = new Application(spark, preferredWorkers);
       application.registry.avoid(slowHosts);
-      application.registry.standByWhile(wait::standsBy);
+
       ClusterOffer offer = new ClusterOffer(application.registry, wait);
       if (manager.isPresent()) {
         manager.get().watch(spark, offer);

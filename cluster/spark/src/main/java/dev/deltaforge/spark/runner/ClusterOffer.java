@@ -39,7 +39,7 @@ final class ClusterOffer implements ClusterManager.Listener {
 
   @Override
   public boolean leads() {
-    return !owner.standsBy() && owner.goesOn(Duration.ZERO);
+    return owner.goesOn(Duration.ZERO);
   }
 
   @Override

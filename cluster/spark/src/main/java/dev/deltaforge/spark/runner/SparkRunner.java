@@ -8,15 +8,15 @@ import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.spark.placement.Capacity;
-import dev.deltaforge.spark.placement.FileToCache;
 import dev.deltaforge.spark.placement.PreferredWorkerCount;
-import dev.deltaforge.spark.placement.ReadLocality;
 import dev.deltaforge.spark.spi.ClusterManager;
 import dev.deltaforge.spark.worker.Reads;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.worker.leader.ReadLocality;
+import dev.deltaforge.worker.task.FileToCache;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -137,7 +137,7 @@ final class SparkRunner implements Runner {
     application.registry().cacheAssignment().want(FileToCache.of(state));
   }
 
-  /** A standby's runner publishes nothing, and the store may have grown since its start. */
+  /** A runner that has only large work is told no state, and the store may have grown. */
   private Capacity capacity() {
     if (!hasBeenToldAState) {
       State latest = latestState();
@@ -179,8 +179,8 @@ final class SparkRunner implements Runner {
     return current.spark().isStopped() ? List.of() : current.registry().preferredNames();
   }
 
-  @Override
-  public boolean isCutOff() {
+  /** Returns whether all its executors have fallen silent, so that the fault is likely its own. */
+  boolean isCutOff() {
     Application current = application;
     return !current.spark().isStopped() && current.registry().isCutOff();
   }
@@ -202,9 +202,8 @@ final class SparkRunner implements Runner {
   }
 
   private synchronized Application application() {
-    // A new application would take the cluster from the next leader, or a standby's place.
-    if (closed
-        || (application.spark().isStopped() && (wait.standsBy() || !wait.goesOn(Duration.ZERO)))) {
+    // A new application would take the cluster from the next leader.
+    if (closed || (application.spark().isStopped() && !wait.goesOn(Duration.ZERO))) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE, "This server no longer runs tasks on Spark. Ask the leader.");
     }

@@ -12,7 +12,7 @@ import org.apache.spark.SparkContext;
 public interface ClusterManager {
   /** The runner's side of {@link #watch}. Thread-safe. */
   interface Listener {
-    /** Returns false for a standby, and for a leader whose term has ended. */
+    /** Returns false for a leader whose term has ended. */
     boolean leads();
 
     /** Returns whether the application has an executor now. */
@@ -53,20 +53,11 @@ public interface ClusterManager {
     return leader + "-guest-run";
   }
 
-  /** Returns the name of a standby's application, which it keeps when it comes to lead. */
-  static String standbyOf(String leader) {
-    return storeIn(leader) + "-standby";
-  }
-
   /**
-   * Returns, by their names, whether one application ends another: an earlier leader's, its
-   * standby's or a guest's.
+   * Returns, by their names, whether one application ends another: an earlier leader's or a
+   * guest's.
    */
   static boolean displaces(String own, String other) {
-    return storeIn(other).equals(storeIn(own)) || other.startsWith(storeIn(own) + "-guest-");
-  }
-
-  private static String storeIn(String name) {
-    return name.replaceFirst("-standby$", "");
+    return other.equals(own) || other.startsWith(own + "-guest-");
   }
 }

@@ -1,9 +1,10 @@
 package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.spark.host.AbandonedFolders;
-import dev.deltaforge.spark.placement.CacheAssignment;
 import dev.deltaforge.store.cache.CachedFiles;
 import dev.deltaforge.store.io.Daemons;
+import dev.deltaforge.worker.task.CacheWarmer;
+import dev.deltaforge.worker.task.FileList;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,8 +34,7 @@ final class ExecutorMaintenance implements AutoCloseable {
    * @param pause how long to wait before the next question
    * @param isDismissed whether the executor was given back
    */
-  record Answer(CacheAssignment.FileList files, Duration pause, boolean isDismissed)
-      implements Serializable {}
+  record Answer(FileList files, Duration pause, boolean isDismissed) implements Serializable {}
 
   /** A retired executor waits so long for a pause, since other tasks may need its output. */
   private static final Duration LONGEST_RETIREMENT = Duration.ofMinutes(10);

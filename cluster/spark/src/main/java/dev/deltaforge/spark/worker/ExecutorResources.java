@@ -80,10 +80,6 @@ final class ExecutorResources {
     return driver;
   }
 
-  long cacheBytes() {
-    return cache.disk().capacityBytes();
-  }
-
   synchronized Storage storage() {
     files();
     return storage;

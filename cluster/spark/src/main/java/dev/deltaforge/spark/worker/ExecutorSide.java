@@ -5,6 +5,7 @@ import dev.deltaforge.engine.watch.Retirement;
 import dev.deltaforge.guard.Guard;
 import dev.deltaforge.spark.host.CacheSettings;
 import dev.deltaforge.spark.host.Scratch;
+import dev.deltaforge.worker.task.CacheWarmer;
 import dev.deltaforge.zset.NativeCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,7 +53,7 @@ final class ExecutorSide implements ExecutorPlugin {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    warmer = new CacheWarmer(resources);
+    warmer = new CacheWarmer(resources::files);
     maintenance = new ExecutorMaintenance(resources, warmer, scratch);
     if (!context.executorID().equals("driver")) {
       watchdog = Optional.of(DiskWatchdog.of(scratch));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.engine.cost.SlowHosts;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.worker.task.FileList;
+import dev.deltaforge.worker.task.FileToCache;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -272,7 +274,7 @@ class ExecutorRegistryTest {
   @Test
   void noReserveIsKeptInACacheThatIsShortOfRoom() {
     FileToCache file = new FileToCache("state/a", 100, 0, 0);
-    CacheAssignment.FileList share = new CacheAssignment.FileList(List.of(file), List.of(file));
+    FileList share = new FileList(List.of(file), List.of(file));
 
     assertThat(share.standbyWithin(400)).containsExactly(file);
     assertThat(share.standbyWithin(300)).isEmpty();
@@ -282,7 +284,7 @@ class ExecutorRegistryTest {
   void keptInputIsFetchedOnlyIntoTheRoomThatDerivedStateLeaves() {
     FileToCache state = new FileToCache("state/a", 100, 0, 0);
     FileToCache bodies = new FileToCache("input/a", 150, 0, 0);
-    var share = new CacheAssignment.FileList(List.of(state, bodies, bodies), List.of(state));
+    var share = new FileList(List.of(state, bodies, bodies), List.of(state));
 
     assertThat(share.standbyWithin(400)).containsExactly(state);
     assertThat(share.ownWithin(400)).containsExactly(state, bodies);

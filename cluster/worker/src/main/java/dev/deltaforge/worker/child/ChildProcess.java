@@ -8,6 +8,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.worker.leader.Connection;
 import dev.deltaforge.worker.leader.Lease;
+import dev.deltaforge.worker.link.Address;
 import dev.deltaforge.worker.link.Link;
 import java.io.BufferedReader;
 import java.io.EOFException;
@@ -149,7 +150,8 @@ final class ChildProcess {
       for (String line; (line = lines.readLine()) != null; ) {
         if (line.startsWith(ChildSide.PORT) && !connected.isDone()) {
           int port = Integer.parseInt(line.substring(ChildSide.PORT.length()));
-          Connection connection = new Connection(ChildSide.HOST, port, secret);
+          Connection connection =
+              new Connection(new Address(ChildSide.HOST, port), secret, /* isDoubted= */ false);
           connection.retirement().thenAccept(this::retire);
           connected.complete(connection);
         } else {

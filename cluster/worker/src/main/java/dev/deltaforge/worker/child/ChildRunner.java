@@ -8,10 +8,18 @@ import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.worker.leader.Connection;
+import dev.deltaforge.worker.leader.Crew;
+import dev.deltaforge.worker.leader.Lease;
 import dev.deltaforge.worker.leader.WorkerWorkflow;
 import dev.deltaforge.worker.task.Messages;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.WeakHashMap;
 
@@ -73,7 +81,7 @@ public final class ChildRunner implements Runner {
   public Workflow open(JobCode job, int shards) {
     var work =
         new Messages.Work(JobName.of(job), isCached, isBackground, recordBudget, storage.route());
-    var workflow = new WorkerWorkflow(child::lease, work, shards, slots(), child.deaths());
+    var workflow = new WorkerWorkflow(new OneChild(), work, shards, slots(), child.deaths());
     synchronized (shared) {
       shared.workflows.add(workflow);
       if (shared.isClosed) {
@@ -87,6 +95,39 @@ public final class ChildRunner implements Runner {
   public void close() {
     if (isCached && !isBackground) {
       stopAll();
+    }
+  }
+
+  /** Keeps to one child for as long as that lives, since it holds the blocks. */
+  private final class OneChild implements Crew {
+    private final Map<Connection, Lease> leases = new HashMap<>();
+    private Connection current;
+
+    @Override
+    public List<Connection> candidates(int shard) {
+      if (current == null) {
+        Lease lease = child.lease();
+        current = lease.connection();
+        Optional.ofNullable(leases.put(current, lease)).ifPresent(Lease::close);
+      }
+      return List.of(current);
+    }
+
+    @Override
+    public String fate(Connection lost) {
+      current = lost == current ? null : current;
+      return leases.get(lost).fate();
+    }
+
+    @Override
+    public OptionalLong soleLeaderFrom() {
+      return OptionalLong.empty();
+    }
+
+    @Override
+    public void close() {
+      leases.values().forEach(Lease::close);
+      leases.clear();
     }
   }
 

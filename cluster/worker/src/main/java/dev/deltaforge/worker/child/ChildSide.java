@@ -83,7 +83,7 @@ public final class ChildSide {
             storage,
             settings.threads(),
             new BlockCache(settings.lookupCacheBytes()));
-    Worker worker = new Worker(host, storage, services);
+    Worker worker = new Worker(host, storage, secret, services);
     Retirement.enable().thenAccept(worker::retire);
 
     int port = new LinkListener(HOST, 0, secret, worker::newSession).port();

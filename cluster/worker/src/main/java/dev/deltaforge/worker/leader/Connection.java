@@ -2,8 +2,10 @@ package dev.deltaforge.worker.leader;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.worker.link.Address;
 import dev.deltaforge.worker.link.Link;
 import dev.deltaforge.worker.task.Messages;
+import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -13,17 +15,67 @@ import java.util.function.Consumer;
 
 /** A leader's link to one worker, which any number of workflows and uploads share. Thread-safe. */
 public final class Connection implements AutoCloseable {
+  /** Suspicion ends nothing and passes with the next answer, so it can come this soon. */
+  private static final Duration SILENT_AFTER = Duration.ofMillis(750);
+
+  private static final Duration PING_AFTER = Duration.ofMillis(250);
+  private static final Duration CLOSED_AFTER = Duration.ofSeconds(30);
+
   /** Is the last message on a channel whose link has closed. */
   public record Closed(Connection connection) {}
 
   private final String name = UUID.randomUUID().toString();
   private final Map<Long, Consumer<Object>> channels = new ConcurrentHashMap<>();
   private final CompletableFuture<String> retirement = new CompletableFuture<>();
+  private final Address address;
   private final Link link;
+  private long framesSeen;
 
-  /** Starts to connect. */
-  public Connection(String host, int port, byte[] secret) {
-    link = Link.dial(host, port, secret, new Router());
+  /** When it was last heard or, while it owes an answer, since when it does. */
+  private long sinceNanos = System.nanoTime();
+
+  private boolean owesAnswer = true;
+  private boolean isDoubted;
+
+  /** Starts to connect. One that {@code isDoubted} does not answer until it has been heard. */
+  public Connection(Address address, byte[] secret, boolean isDoubted) {
+    this.address = address;
+    this.isDoubted = isDoubted;
+    link = Link.dial(address.host(), address.port(), secret, new Router());
+    link.ping();
+  }
+
+  public Address address() {
+    return address;
+  }
+
+  /** Returns whether the worker shows signs of life. To ask is also to probe it. */
+  public synchronized boolean answers() {
+    long now = System.nanoTime();
+    if (link.framesHeard() != framesSeen) {
+      framesSeen = link.framesHeard();
+      sinceNanos = now;
+      owesAnswer = false;
+      isDoubted = false;
+    } else if (!owesAnswer && now - sinceNanos > PING_AFTER.toNanos()) {
+      link.ping();
+      sinceNanos = now;
+      owesAnswer = true;
+    }
+    return !link.isClosed()
+        && !isDoubted
+        && !(owesAnswer && now - sinceNanos > SILENT_AFTER.toNanos());
+  }
+
+  /** Closes it if it has long been silent, so that its attempts count as lost. */
+  synchronized void closeIfLongSilent() {
+    if (!answers() && System.nanoTime() - sinceNanos > CLOSED_AFTER.toNanos()) {
+      close();
+    }
+  }
+
+  boolean isRetired() {
+    return retirement.isDone();
   }
 
   /** Returns a name that no other connection has. */

@@ -1,6 +1,6 @@
 package dev.deltaforge.worker.link;
 
-import dev.deltaforge.errors.Product;
+import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.store.io.Daemons;
 import java.io.EOFException;
 import java.io.IOException;
@@ -95,6 +95,7 @@ public final class Link implements AutoCloseable {
   private final CompletableFuture<Wire> wire = new CompletableFuture<>();
   private final ExecutorService writer = Daemons.pool("link-writer", 1);
   private final AtomicInteger unwritten = new AtomicInteger();
+  private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong questions = new AtomicLong();
   private final Map<Long, CompletableFuture<Object>> unanswered = new ConcurrentHashMap<>();
   private volatile long framesHeard;
@@ -110,14 +111,14 @@ public final class Link implements AutoCloseable {
         receiver,
         () -> {
           link.socket.connect(new InetSocketAddress(host, port), CONNECT_MILLIS);
-          return new Wire(link.socket, secret, Wire.Role.CALLER, Product.RELEASE);
+          return new Wire(link.socket, secret, Wire.Role.CALLER, Release.OWN);
         });
     return link;
   }
 
   static Link accept(Socket socket, byte[] secret, Receiver receiver) {
     Link link = new Link(socket);
-    link.start(receiver, () -> new Wire(socket, secret, Wire.Role.LISTENER, Product.RELEASE));
+    link.start(receiver, () -> new Wire(socket, secret, Wire.Role.LISTENER, Release.OWN));
     return link;
   }
 
@@ -148,6 +149,11 @@ public final class Link implements AutoCloseable {
     return framesHeard;
   }
 
+  /** Returns how much has yet to be written. */
+  public long queuedBytes() {
+    return queuedBytes.get();
+  }
+
   public boolean isClosed() {
     return socket.isClosed();
   }
@@ -173,6 +179,7 @@ public final class Link implements AutoCloseable {
     synchronized (this) {
       if (!writer.isShutdown()) {
         unwritten.incrementAndGet();
+        queuedBytes.addAndGet(frame.bytes().length);
         writer.execute(() -> writeNow(frame));
       }
     }
@@ -182,6 +189,7 @@ public final class Link implements AutoCloseable {
     try {
       Wire open = wire.join();
       open.write(frame);
+      queuedBytes.addAndGet(-frame.bytes().length);
       if (unwritten.decrementAndGet() == 0) {
         open.flush();
       }

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /**
  * Encodes what messages mostly hold: records, plain collections, text and numbers. Anything else
  * goes through Java's serialization, which alone took a ninth of a small tick
- * (journal/one-worker.md). The bytes are only for a process of the same release. For one message.
+ * (journal/one-worker.md). The bytes are only for a process of the same protocol. For one message.
  */
 final class MessageCodec {
   private enum Tag {

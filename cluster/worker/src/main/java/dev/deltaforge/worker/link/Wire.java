@@ -2,6 +2,7 @@ package dev.deltaforge.worker.link;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.engine.job.Release;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -19,7 +20,7 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Frames with checksums, on a connection whose ends have both proved that they know a secret and
- * are of one release. One thread may read while another writes.
+ * are of releases that fit. One thread may read while another writes.
  *
  * <pre>
  * greeting = a random challenge (32), then the HMAC-SHA256 (32) of the sender's role, the other
@@ -72,7 +73,7 @@ final class Wire {
       throw new IOException("the other end has another store, or other tokens");
     }
     String theirRelease = new String(read().bytes(), UTF_8);
-    if (!theirRelease.equals(release)) {
+    if (!Release.fits(theirRelease) || !Release.fits(release)) {
       throw new IOException(
           "the other end runs DeltaForge %s, and this one %s".formatted(theirRelease, release));
     }

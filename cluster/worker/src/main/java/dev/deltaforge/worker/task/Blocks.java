@@ -1,20 +1,28 @@
 package dev.deltaforge.worker.task;
 
-import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.errors.DeltaForgeException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
-/** One workflow's blocks on this worker, named by the attempt that made them. Thread-safe. */
+/**
+ * One workflow's blocks on this worker, made here or received. A <em>piece</em> is what one attempt
+ * sent to one task. It is named by that attempt, so a late or repeated one does no harm.
+ * Thread-safe.
+ */
 final class Blocks implements AutoCloseable {
   private record Destination(int stage, int shard) {}
 
@@ -60,18 +68,58 @@ final class Blocks implements AutoCloseable {
   /** Takes the output of an attempt that has finished. */
   synchronized void keep(int attempt, Output output) {
     output.sent.forEach((to, blocks) -> pieces.put(new Name(attempt, to), blocks));
+    notifyAll();
   }
 
-  /** Returns what exactly these attempts have sent to a task. */
-  synchronized List<ShuffleBlock> of(int stage, int shard, BitSet attempts) {
-    List<ShuffleBlock> inbox = new ArrayList<>();
-    for (int attempt : attempts.stream().toArray()) {
-      List<ShuffleBlock> piece = pieces.get(new Name(attempt, new Destination(stage, shard)));
-      if (piece == null) {
-        throw LostBlockException.withWorker("A worker lacks blocks that were sent to it.");
+  /** Takes a copy, unless its stage is over or there is no room. The leader sees to what lacks. */
+  synchronized void receive(Messages.Piece piece) {
+    var name = new Name(piece.attempt(), new Destination(piece.stage(), piece.shard()));
+    if (piece.stage() >= firstStage && !pieces.containsKey(name)) {
+      try {
+        pieces.put(name, piece.blocks().stream().map(spoolOf(piece.stage())::add).toList());
+        notifyAll();
+      } catch (DeltaForgeException e) {
+        LoggerFactory.getLogger(Blocks.class).warn(e.getMessage());
       }
-      inbox.addAll(piece);
     }
+  }
+
+  /** Returns a piece to send, if it is here. */
+  Optional<Messages.Piece> copy(int attempt, int stage, int shard) {
+    List<ShuffleBlock> blocks;
+    synchronized (this) {
+      blocks = pieces.get(new Name(attempt, new Destination(stage, shard)));
+    }
+    return Optional.ofNullable(blocks)
+        .map(
+            it ->
+                new Messages.Piece(
+                    attempt, stage, shard, it.stream().map(Blocks::bytesOf).toList()));
+  }
+
+  /** Waits a while for these attempts' pieces for a task, and returns the attempts that lack. */
+  synchronized BitSet await(int stage, int shard, BitSet attempts, Duration patience)
+      throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    BitSet lacking = (BitSet) attempts.clone();
+    while (true) {
+      for (int attempt : lacking.stream().toArray()) {
+        lacking.set(attempt, !pieces.containsKey(new Name(attempt, new Destination(stage, shard))));
+      }
+      long left = deadline - System.nanoTime();
+      if (lacking.isEmpty() || left <= 0 || stage < firstStage) {
+        return lacking;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, left);
+    }
+  }
+
+  /** Returns what exactly these attempts have sent to a task. They must have been awaited. */
+  synchronized List<ShuffleBlock> of(int stage, int shard, BitSet attempts) {
+    checkOpen(stage);
+    List<ShuffleBlock> inbox = new ArrayList<>();
+    attempts.stream()
+        .forEach(it -> inbox.addAll(pieces.get(new Name(it, new Destination(stage, shard)))));
     return inbox;
   }
 
@@ -80,6 +128,7 @@ final class Blocks implements AutoCloseable {
     pieces.keySet().removeIf(name -> name.to.stage < stage);
     spoolsByStage.headMap(stage).values().forEach(Spool::close);
     spoolsByStage.headMap(stage).clear();
+    notifyAll();
   }
 
   @Override
@@ -87,10 +136,20 @@ final class Blocks implements AutoCloseable {
     dropBefore(Stage.LIMIT);
   }
 
-  private synchronized Spool spoolOf(int stage) {
+  synchronized void checkOpen(int stage) {
     if (stage < firstStage) {
       throw new CancellationException("The workflow has gone on without this attempt.");
     }
+  }
+
+  private synchronized Spool spoolOf(int stage) {
+    checkOpen(stage);
     return spoolsByStage.computeIfAbsent(stage, first -> newSpool.get());
+  }
+
+  private static byte[] bytesOf(ShuffleBlock block) {
+    byte[] bytes = new byte[block.size()];
+    block.read(0, bytes, 0, bytes.length);
+    return bytes;
   }
 }

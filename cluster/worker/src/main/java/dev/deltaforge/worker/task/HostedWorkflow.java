@@ -12,37 +12,47 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.worker.link.Link;
 import dev.deltaforge.worker.link.Serialization;
 import java.io.Serializable;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** One workflow's attempts on this worker. Each reports exactly once. Thread-safe. */
-final class HostedWorkflow implements AutoCloseable {
+final class HostedWorkflow {
+  /** Pushes are under way when a stage begins. One that takes longer has probably gone astray. */
+  private static final Duration FOR_A_PUSH = Duration.ofMillis(300);
+
+  private static final Duration POLL = Duration.ofMillis(50);
+
   private final long id;
   private final Messages.Work work;
   private final TaskHost.Lane lane;
   private final Storage storage;
   private final Link leader;
+  private final Exchange exchange;
   private final Blocks blocks;
   private final Map<Integer, Attempt> running = new ConcurrentHashMap<>();
   private volatile boolean hasPoison;
 
-  HostedWorkflow(long id, Messages.Work work, TaskHost host, Storage storage, Link leader) {
+  HostedWorkflow(
+      long id, Messages.Work work, TaskHost host, Storage storage, Exchange exchange, Link leader) {
+    this.exchange = exchange;
     this.id = id;
     this.work = work;
     this.storage = storage;
     this.leader = leader;
     lane = host.lane(work.job().key(), work.isCached(), work.isBackground());
-    blocks = new Blocks(lane::newSpool);
+    blocks = exchange.claim(id);
   }
 
   void launch(Messages.Launch launch) {
     blocks.dropBefore(launch.stage());
     for (Messages.Order order : launch.orders()) {
-      Attempt attempt = new Attempt(launch.stage(), order);
+      Attempt attempt = new Attempt(launch.stage(), order, launch.routes());
       running.put(order.attempt(), attempt);
       lane.threads().execute(attempt::run);
     }
@@ -52,21 +62,22 @@ final class HostedWorkflow implements AutoCloseable {
     running.forEach((number, attempt) -> attempt.isStopped |= attempts.get(number));
   }
 
-  @Override
-  public void close() {
+  void stopAll() {
     running.values().forEach(attempt -> attempt.isStopped = true);
-    blocks.close();
   }
 
   private final class Attempt extends LaneContext {
     private final int stage;
     private final Messages.Order order;
+    private final Messages.Routes routes;
     private volatile boolean isStopped;
+    private volatile CallPermit permit;
     private List<ShuffleBlock> inbox;
     private Blocks.Output output;
 
-    Attempt(int stage, Messages.Order order) {
+    Attempt(int stage, Messages.Order order, Messages.Routes routes) {
       super(lane);
+      this.routes = routes;
       this.stage = stage;
       this.order = order;
     }
@@ -74,7 +85,13 @@ final class HostedWorkflow implements AutoCloseable {
     void run() {
       try {
         storage.follow(work.route());
-        inbox = blocks.of(stage, order.task().shard(), order.senders());
+        inbox = awaitInbox();
+        if (order.needsPermit()) {
+          CallPermit asked =
+              new CallPermit(() -> leader.ask(new Messages.Renew(id, order.attempt())));
+          await(asked.renew());
+          permit = asked;
+        }
         Serializable result =
             MapReporter.run(
                 order.instructions(),
@@ -83,7 +100,9 @@ final class HostedWorkflow implements AutoCloseable {
                     new TaskSupervisor(
                         work.recordBudget(), this::checkWanted, reporter, this::giveUp),
                 this::runAfresh);
+        checkWanted();
         blocks.keep(order.attempt(), output);
+        exchange.push(id, order.attempt(), output.reached(), routes);
         leader.send(
             new Messages.Done(id, order.attempt(), result, output.count(), output.reached()));
         running.remove(order.attempt());
@@ -124,11 +143,36 @@ final class HostedWorkflow implements AutoCloseable {
       }
     }
 
+    private List<ShuffleBlock> awaitInbox() throws InterruptedException {
+      int shard = order.task().shard();
+      BitSet lacking =
+          blocks.await(
+              stage, shard, order.senders(), order.isExpected() ? FOR_A_PUSH : Duration.ZERO);
+      if (!lacking.isEmpty()) {
+        leader.send(new Messages.Lacks(id, order.attempt(), lacking));
+      }
+      while (!lacking.isEmpty()) {
+        checkWanted();
+        blocks.checkOpen(stage);
+        lacking = blocks.await(stage, shard, lacking, POLL);
+      }
+      return blocks.of(stage, shard, order.senders());
+    }
+
     private void tell(MapAttempts.Range range) {
-      try {
-        var unused = leader.ask(new Messages.Maps(id, order.attempt(), range)).join();
-      } catch (CompletionException e) {
-        throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The task's leader has gone.", e);
+      await(leader.ask(new Messages.Maps(id, order.attempt(), range)));
+    }
+
+    /** A leader answers no question of an attempt that it has stopped, or on a closed link. */
+    private void await(CompletableFuture<?> answer) {
+      while (!answer
+          .handle((any, failure) -> failure == null)
+          .completeOnTimeout(false, POLL.toMillis(), TimeUnit.MILLISECONDS)
+          .join()) {
+        checkWanted();
+        if (answer.isCompletedExceptionally()) {
+          throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The task's leader has gone.");
+        }
       }
     }
 
@@ -151,6 +195,8 @@ final class HostedWorkflow implements AutoCloseable {
     public void checkWanted() {
       if (isStopped) {
         throw new CancellationException("The leader has stopped the attempt.");
+      } else if (permit != null) {
+        permit.check();
       }
     }
 

@@ -2,6 +2,7 @@ package dev.deltaforge.worker.task;
 
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.worker.link.Address;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.BitSet;
@@ -31,6 +32,8 @@ public final class Messages {
    * One attempt of a task.
    *
    * @param senders the attempts whose blocks it must get. It takes those of no other
+   * @param isExpected whether those blocks should be on their way
+   * @param needsPermit whether it may run only under a {@link CallPermit}
    * @param instructions null, unless it maps records
    */
   public record Order(
@@ -38,12 +41,30 @@ public final class Messages {
       boolean isRetry,
       Task<?> task,
       BitSet senders,
+      boolean isExpected,
+      boolean needsPermit,
       MapAttempts.Instructions instructions)
       implements Serializable {}
 
   /** Starts attempts, and drops the blocks that were sent to earlier stages. */
-  public record Launch(long channel, Work work, int stage, List<Order> orders)
+  public record Launch(long channel, Work work, int stage, List<Order> orders, Routes routes)
       implements Addressed {}
+
+  /** For each shard, the worker to push its pieces to, or null. */
+  public record Routes(List<Address> secondPlaces) implements Serializable {
+    Address secondPlaceOf(int shard) {
+      return secondPlaces.get(shard);
+    }
+  }
+
+  /** All the blocks that one attempt sent to one task. */
+  public record Piece(int attempt, int stage, int shard, List<byte[]> blocks)
+      implements Serializable {}
+
+  public record Parcel(long channel, List<Piece> pieces) implements Addressed {}
+
+  /** Asks for the pieces that these attempts sent to a task. The answer is a {@link Parcel}. */
+  public record Fetch(long channel, int stage, int shard, BitSet senders) implements Addressed {}
 
   /** Has attempts end soon. Each still reports. */
   public record Stop(long channel, BitSet attempts) implements Addressed {}
@@ -65,6 +86,12 @@ public final class Messages {
 
   /** Is a question, so that the leader knows the records before the worker can die on one. */
   public record Maps(long channel, int attempt, MapAttempts.Range range) implements Report {}
+
+  /** The attempt waits for the pieces of these others. */
+  public record Lacks(long channel, int attempt, BitSet senders) implements Report {}
+
+  /** Asks whether the attempt's {@link CallPermit} is renewed. */
+  public record Renew(long channel, int attempt) implements Report {}
 
   /** The worker asks to be replaced once its work allows. */
   public record Retires(String reason) implements Serializable {}

@@ -3,9 +3,9 @@ package dev.deltaforge.worker.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.errors.Product;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -86,7 +86,7 @@ class LinkTest {
   void anotherReleaseIsRefusedByName() throws Exception {
     try (Socket socket = new Socket(HOST, listener.port())) {
       assertThatThrownBy(() -> new Wire(socket, SECRET, Wire.Role.CALLER, "0.0.1"))
-          .hasMessage("the other end runs DeltaForge %s, and this one 0.0.1", Product.RELEASE);
+          .hasMessage("the other end runs DeltaForge %s, and this one 0.0.1", Release.OWN);
 
       assertThat(heard.take()).isEqualTo("closed");
     }
@@ -95,7 +95,7 @@ class LinkTest {
   @Test
   void aDamagedFrameClosesTheLink() throws Exception {
     try (Socket socket = new Socket(HOST, listener.port())) {
-      var unused = new Wire(socket, SECRET, Wire.Role.CALLER, Product.RELEASE);
+      var unused = new Wire(socket, SECRET, Wire.Role.CALLER, Release.OWN);
 
       socket
           .getOutputStream()

@@ -16,7 +16,7 @@ public enum Aim {
   ACTIVE_MASTER("master", Rank.IN_CHARGE),
   WORKER("worker", Rank.ANY),
   EXECUTOR("executor", Rank.ANY),
-  STANDBY_EXECUTOR("standby-executor", Rank.ANY),
+
   INGEST("ingest", Rank.ANY);
 
   private enum Rank {
@@ -34,7 +34,7 @@ public enum Aim {
   }
 
   boolean isExecutor() {
-    return this == EXECUTOR || this == STANDBY_EXECUTOR;
+    return this == EXECUTOR;
   }
 
   boolean isSingle() {

@@ -3,10 +3,10 @@ package dev.deltaforge.spark.runner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.guard.Outside;
-import dev.deltaforge.spark.placement.FileToCache;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.CacheFolder;
 import dev.deltaforge.store.cache.CachedFiles;
+import dev.deltaforge.worker.task.FileToCache;
 import java.io.File;
 import java.io.IOException;
 import java.net.ServerSocket;

@@ -33,7 +33,6 @@ import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.TaskCounts;
-import dev.deltaforge.spark.placement.FileToCache;
 import dev.deltaforge.spark.runner.SyntheticWorkflow.Load;
 import dev.deltaforge.spark.worker.DriverSide;
 import dev.deltaforge.store.Store;
@@ -41,6 +40,7 @@ import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Table;
+import dev.deltaforge.worker.task.FileToCache;
 import dev.deltaforge.zset.Segment;
 import java.io.File;
 import java.io.IOException;
@@ -234,7 +234,7 @@ class StandaloneIT {
       for (ProcessHandle executor : executors) {
         Standalone.signal("STOP", executor.pid());
       }
-      while (!runner.isCutOff()) {
+      while (!((SparkRunner) runner).isCutOff()) {
         Thread.sleep(50);
       }
 
@@ -243,7 +243,7 @@ class StandaloneIT {
           .rpcEnv()
           .setupEndpointRef(RpcAddress.fromSparkURL(cluster.url()), "Master")
           .send(new UnregisterApplication(ended.applicationId()));
-      while (runner.isCutOff()) {
+      while (((SparkRunner) runner).isCutOff()) {
         Thread.sleep(50);
       }
 

@@ -1,4 +1,4 @@
-package dev.deltaforge.spark.placement;
+package dev.deltaforge.worker.leader;
 
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.PackName;

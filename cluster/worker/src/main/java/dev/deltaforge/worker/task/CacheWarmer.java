@@ -1,12 +1,11 @@
-package dev.deltaforge.spark.worker;
+package dev.deltaforge.worker.task;
 
 import static java.util.stream.Collectors.toSet;
 
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.spark.placement.CacheAssignment;
-import dev.deltaforge.spark.placement.FileToCache;
 import dev.deltaforge.store.cache.CachedFiles;
 import dev.deltaforge.store.io.Daemons;
+import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.OpenFile;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * small run's lookups need not fetch them page by page. More slowly, it also fetches the files that
  * it holds as a standby replica. It works only between runs. Thread-safe.
  */
-final class CacheWarmer implements AutoCloseable {
+public final class CacheWarmer implements AutoCloseable {
   private static final int STEP_BYTES = 2 << 20;
 
   /** After a full run each file is on another machine, which may be slow to answer at first. */
@@ -38,7 +38,7 @@ final class CacheWarmer implements AutoCloseable {
   /** Standby files take a third of the time at most, since uploads come between runs too. */
   private static final int STANDBY_PAUSE_FACTOR = 2;
 
-  private final ExecutorResources resources;
+  private final Supplier<FileIO> store;
   private final ExecutorService threads = Daemons.pool("warmer", FILES_AT_ONCE);
   private final AtomicInteger runningTasks = new AtomicInteger();
   private final AtomicInteger newestList = new AtomicInteger();
@@ -48,31 +48,33 @@ final class CacheWarmer implements AutoCloseable {
 
   private volatile long lastTaskEndNanos = System.nanoTime();
 
-  CacheWarmer(ExecutorResources resources) {
-    this.resources = resources;
+  /** {@code store} returns the files through the cache. */
+  public CacheWarmer(Supplier<FileIO> store) {
+    this.store = store;
   }
 
   /** Replaces the list of files to fetch. */
-  void want(CacheAssignment.FileList files) {
+  public void want(FileList files) {
     int list = newestList.incrementAndGet();
-    List<FileToCache> standby = files.standbyWithin(resources.cacheBytes());
+    long cacheBytes = store.get().cacheBytes();
+    List<FileToCache> standby = files.standbyWithin(cacheBytes);
     fetched.retainAll(Stream.concat(files.own().stream(), standby.stream()).collect(toSet()));
-    Queue<FileToCache> own = new ConcurrentLinkedQueue<>(files.ownWithin(resources.cacheBytes()));
+    Queue<FileToCache> own = new ConcurrentLinkedQueue<>(files.ownWithin(cacheBytes));
     for (int i = 0; i < FILES_AT_ONCE; i++) {
       threads.execute(() -> fetchAll(own, list, 0));
     }
     threads.execute(() -> fetchAll(new ArrayDeque<>(standby), list, STANDBY_PAUSE_FACTOR));
   }
 
-  boolean hasHadNoTaskFor(Duration time) {
+  public boolean hasHadNoTaskFor(Duration time) {
     return runningTasks.get() == 0 && System.nanoTime() - lastTaskEndNanos >= time.toNanos();
   }
 
-  void taskStarted() {
+  public void taskStarted() {
     runningTasks.incrementAndGet();
   }
 
-  void taskEnded() {
+  public void taskEnded() {
     lastTaskEndNanos = System.nanoTime();
     runningTasks.decrementAndGet();
   }
@@ -95,8 +97,7 @@ final class CacheWarmer implements AutoCloseable {
   /** Pauses after each step, {@code pauseFactor} times as long as the step took. */
   private void fetch(FileToCache file, int pauseFactor) {
     try {
-      if (resources.files() instanceof CachedFiles cache
-          && !cache.holds(file.path(), file.length())) {
+      if (store.get() instanceof CachedFiles cache && !cache.holds(file.path(), file.length())) {
         readThrough(cache, file, pauseFactor);
       }
     } catch (DeltaForgeException e) {

@@ -1,4 +1,4 @@
-package dev.deltaforge.spark.placement;
+package dev.deltaforge.worker.leader;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;

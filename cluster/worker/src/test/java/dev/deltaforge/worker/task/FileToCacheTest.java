@@ -1,4 +1,4 @@
-package dev.deltaforge.spark.placement;
+package dev.deltaforge.worker.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,5 +1,6 @@
-package dev.deltaforge.spark.placement;
+package dev.deltaforge.worker.task;
 
+import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.State;
@@ -9,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * A file of the state, up to its last byte in use, which the preferred workers of its partitions
@@ -39,6 +41,15 @@ public record FileToCache(String path, long length, int firstPartition, int last
             Comparator.comparing((FileToCache file) -> !Folders.isDerived(file.path()))
                 .thenComparingLong(FileToCache::length))
         .toList();
+  }
+
+  /**
+   * Returns the shards that should cache it: none if it spans so many that each would use little.
+   */
+  public int[] shardsIn(Shards shards) {
+    int first = shards.of(firstPartition);
+    int last = shards.of(lastPartition);
+    return last - first < 2 ? IntStream.rangeClosed(first, last).toArray() : new int[0];
   }
 
   private static FileToCache of(Segment segment) {

@@ -1,0 +1,240 @@
+package dev.deltaforge.worker.leader;
+
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.engine.task.WorkflowStatus;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.TaskCounts;
+import dev.deltaforge.store.io.Daemons;
+import dev.deltaforge.store.io.FilePosition;
+import dev.deltaforge.store.model.State;
+import java.io.Serializable;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** Takes a runner when work needs one, and gives it back once it has long been idle. */
+final class OnDemandRunner implements Runner {
+  private static final Duration IDLE = Duration.ofSeconds(60);
+
+  /** What all views have in common. */
+  private static final class Holder {
+    final Supplier<Runner> runners;
+    final BooleanSupplier isDispensable;
+    volatile Runner held;
+    volatile boolean isClosed;
+    final AtomicInteger users = new AtomicInteger();
+    final AtomicLong uses = new AtomicLong();
+
+    Holder(Supplier<Runner> runners, BooleanSupplier isDispensable) {
+      this.runners = runners;
+      this.isDispensable = isDispensable;
+    }
+
+    /** Call {@link #release} unless this throws. */
+    synchronized Runner acquire() {
+      if (held == null && !isClosed) {
+        held = runners.get();
+      }
+      if (isClosed) {
+        Optional.ofNullable(held).ifPresent(Runner::close);
+        throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This server no longer leads.");
+      }
+      users.incrementAndGet();
+      uses.incrementAndGet();
+      return held;
+    }
+
+    void release() {
+      long seen = uses.get();
+      if (users.decrementAndGet() == 0) {
+        CompletableFuture.delayedExecutor(
+                IDLE.toSeconds(),
+                TimeUnit.SECONDS,
+                work -> Daemons.named("idle-runner").newThread(work).start())
+            .execute(() -> giveBackUnlessUsedSince(seen));
+      }
+    }
+
+    private synchronized void giveBackUnlessUsedSince(long seen) {
+      if (uses.get() == seen && users.get() == 0 && held != null && isDispensable.getAsBoolean()) {
+        Runner idle = held;
+        held = null;
+        idle.close();
+      }
+    }
+  }
+
+  private final Holder holder;
+  private final UnaryOperator<Runner> view;
+
+  /** {@code isDispensable} says whether small work has another place to go. */
+  OnDemandRunner(Supplier<Runner> runners, BooleanSupplier isDispensable) {
+    this(new Holder(runners, isDispensable), UnaryOperator.identity());
+  }
+
+  private OnDemandRunner(Holder holder, UnaryOperator<Runner> view) {
+    this.holder = holder;
+    this.view = view;
+  }
+
+  @Override
+  public int shards(long inputBytes, int partitions) {
+    return ask(runner -> runner.shards(inputBytes, partitions));
+  }
+
+  @Override
+  public int roamingShards(long inputBytes, int partitions) {
+    return ask(runner -> runner.roamingShards(inputBytes, partitions));
+  }
+
+  @Override
+  public int shardsOnPreferredWorkers(long inputBytes, int partitions) {
+    return ask(runner -> runner.shardsOnPreferredWorkers(inputBytes, partitions));
+  }
+
+  @Override
+  public int shardsOnOffer(long inputBytes, int partitions) {
+    return ask(runner -> runner.shardsOnOffer(inputBytes, partitions));
+  }
+
+  @Override
+  public int cores() {
+    return ask(Runner::cores);
+  }
+
+  @Override
+  public long scratchBytes() {
+    return ask(Runner::scratchBytes);
+  }
+
+  @Override
+  public int[] readers(List<FilePosition> positions, int shards) {
+    return ask(runner -> runner.readers(positions, shards));
+  }
+
+  @Override
+  public Runner uncached() {
+    return new OnDemandRunner(holder, runner -> view.apply(runner).uncached());
+  }
+
+  @Override
+  public Runner background() {
+    return new OnDemandRunner(holder, runner -> view.apply(runner).background());
+  }
+
+  @Override
+  public void expect(State state) {
+    var unused =
+        ask(
+            runner -> {
+              runner.expect(state);
+              return runner;
+            });
+  }
+
+  @Override
+  public List<String> workers() {
+    return Optional.ofNullable(holder.held).map(Runner::workers).orElse(List.of());
+  }
+
+  @Override
+  public List<String> preferredWorkers() {
+    return Optional.ofNullable(holder.held).map(Runner::preferredWorkers).orElse(List.of());
+  }
+
+  @Override
+  public Workflow open(JobCode job, int shards) {
+    Runner runner = holder.acquire();
+    try {
+      return new Held(view.apply(runner).open(job, shards));
+    } catch (RuntimeException | Error e) {
+      holder.release();
+      throw e;
+    }
+  }
+
+  /** Does not wait for a runner in the making, which is closed when it is made. */
+  @Override
+  public void close() {
+    holder.isClosed = true;
+    Optional.ofNullable(holder.held).ifPresent(Runner::close);
+  }
+
+  private <T> T ask(Function<Runner, T> question) {
+    Runner runner = holder.acquire();
+    try {
+      return question.apply(view.apply(runner));
+    } finally {
+      holder.release();
+    }
+  }
+
+  private final class Held implements Workflow {
+    private final Workflow workflow;
+    private final AtomicBoolean isOpen = new AtomicBoolean(true);
+
+    Held(Workflow workflow) {
+      this.workflow = workflow;
+    }
+
+    @Override
+    public <R extends Serializable> List<R> run(Stage<R> stage) {
+      return workflow.run(stage);
+    }
+
+    @Override
+    public void abandon() {
+      workflow.abandon();
+    }
+
+    @Override
+    public TaskCounts counts() {
+      return workflow.counts();
+    }
+
+    @Override
+    public WorkflowStatus status() {
+      return workflow.status();
+    }
+
+    @Override
+    public Map<String, Double> paces() {
+      return workflow.paces();
+    }
+
+    @Override
+    public boolean attemptsDiffered() {
+      return workflow.attemptsDiffered();
+    }
+
+    @Override
+    public boolean mayLoseBlocks() {
+      return workflow.mayLoseBlocks();
+    }
+
+    @Override
+    public void close() {
+      try {
+        workflow.close();
+      } finally {
+        if (isOpen.getAndSet(false)) {
+          holder.release();
+        }
+      }
+    }
+  }
+}

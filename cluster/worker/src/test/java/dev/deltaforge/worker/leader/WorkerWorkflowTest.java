@@ -1,0 +1,282 @@
+package dev.deltaforge.worker.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.task.LostBlockException;
+import dev.deltaforge.engine.task.ShuffleBlock;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.worker.task.Messages;
+import dev.deltaforge.zset.io.FileIO;
+import java.io.IOException;
+import java.io.Serializable;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Four workers on real links. No two attempts send the same, so any mix of them shows in a sum. */
+@Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WorkerWorkflowTest {
+  private static final int SHARDS = 4;
+  private static final Messages.Work WORK =
+      new Messages.Work(
+          new JobName("", "job", "", null, null, List.of(), List.of(), List.of()),
+          true,
+          false,
+          Duration.ofSeconds(20),
+          "");
+
+  /** What a task does besides. It is static, since tasks are copied. */
+  private static volatile BiConsumer<Adder, TaskContext> during;
+
+  @TempDir Path folder;
+  private final List<Machine> machines = new ArrayList<>();
+  private List<WorkerPool.Member> members;
+  private WorkerPool pool;
+
+  private record Sums(long received, long sent) implements Serializable {}
+
+  /** Adds up its inbox, and sends a random number to each shard of the next stage. */
+  private record Adder(int stage, int shard, boolean hasExternalEffects) implements Task<Sums> {
+    @Override
+    public Sums run(TaskContext context) {
+      during.accept(this, context);
+      long received = 0;
+      for (ShuffleBlock block : context.inbox()) {
+        byte[] bytes = new byte[Long.BYTES];
+        block.read(0, bytes, 0, bytes.length);
+        received += ByteBuffer.wrap(bytes).getLong();
+      }
+
+      long sent = 0;
+      for (int to = 0; to < SHARDS; to++) {
+        long number = ThreadLocalRandom.current().nextLong();
+        context.send(stage + 1, to, ByteBuffer.allocate(Long.BYTES).putLong(number).array());
+        sent += number;
+      }
+      return new Sums(received, sent);
+    }
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    during = (task, context) -> {};
+    for (int i = 0; i < SHARDS; i++) {
+      machines.add(new Machine(folder, "machine-" + i));
+    }
+    members = machines.stream().map(Machine::member).toList();
+    pool = newLeader();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    pool.close();
+    for (Machine machine : machines) {
+      machine.close();
+    }
+  }
+
+  @Test
+  void aWorkerThatIsKilledBetweenStagesCostsNoNewStart() {
+    try (Workflow workflow = open()) {
+      long sent = run(workflow, 0, 0);
+
+      sent = run(workflow, 1, sent);
+      awaitPushes();
+      machines.get(1).restart();
+
+      run(workflow, 3, run(workflow, 2, sent));
+    }
+  }
+
+  @Test
+  void aFrozenWorkersTasksGoToItsPartner() {
+    try (Workflow workflow = open()) {
+      long sent = run(workflow, 0, 0);
+      awaitPushes();
+      machines.get(2).freeze(true);
+      Set<FileIO> ranOn = ConcurrentHashMap.newKeySet();
+      during =
+          (task, context) ->
+              ranOn.add(task.shard() == 2 ? context.files() : machines.get(3).files());
+
+      run(workflow, 2, run(workflow, 1, sent));
+
+      assertThat(ranOn).contains(machines.get(3).files()).doesNotContain(machines.get(2).files());
+    }
+  }
+
+  @Test
+  void theLeaderCarriesWhatWorkersCannotSendEachOther() {
+    pool.connections(members).forEach(it -> awaitThat(() -> it.link().framesHeard() > 0));
+    machines.forEach(Machine::refuseNewLinks);
+
+    try (Workflow workflow = open()) {
+      run(workflow, 2, run(workflow, 1, run(workflow, 0, 0)));
+    }
+  }
+
+  @Test
+  void aSlowTaskIsHedged() {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    during =
+        (task, context) -> {
+          if (task.stage() == 0 && task.shard() == 0 && !context.isRetry()) {
+            end.join();
+          }
+        };
+
+    try (Workflow workflow = open()) {
+      long sent = run(workflow, 0, 0);
+      end.complete(null);
+
+      run(workflow, 1, sent);
+      assertThat(workflow.counts().speculated()).isPositive();
+    }
+  }
+
+  @Test
+  void blocksThatDieWithAPairStartTheRunAgain() {
+    try (Workflow workflow = open()) {
+      long sent = run(workflow, 0, 0);
+      machines.forEach(Machine::restart);
+
+      assertThatThrownBy(() -> run(workflow, 1, sent)).isInstanceOf(LostBlockException.class);
+    }
+  }
+
+  @Test
+  void aTaskThatCallsAServiceNeverRunsTwiceAtOnce() {
+    AtomicInteger newest = new AtomicInteger();
+    AtomicInteger overlaps = new AtomicInteger();
+    CompletableFuture<Void> firstHasEnded = new CompletableFuture<>();
+    during =
+        (task, context) -> {
+          int own = newest.incrementAndGet();
+          if (own > 1) {
+            firstHasEnded.join();
+            return;
+          }
+          machines.stream()
+              .filter(it -> it.files().equals(context.files()))
+              .forEach(it -> it.freeze(true));
+          try {
+            while (overlaps.get() == 0) {
+              boolean hasSuccessor = newest.get() > own;
+              context.checkWanted();
+              overlaps.addAndGet(hasSuccessor ? 1 : 0);
+              LockSupport.parkNanos(10_000_000);
+            }
+          } finally {
+            firstHasEnded.complete(null);
+          }
+        };
+
+    try (Workflow workflow = open()) {
+      workflow.run(new Stage<>(0, "calls", List.of(), List.of(new Adder(0, 0, true))));
+    }
+
+    assertThat(newest).hasValue(2);
+    assertThat(overlaps).hasValue(0);
+  }
+
+  @Test
+  void randomFaultsAndLeadersNeverMixAttempts() {
+    Random random = new Random(73);
+    int finished = 0;
+    long repeated = 0;
+    for (int round = 0; round < 25; round++) {
+      Machine victim = machines.get(random.nextInt(SHARDS));
+      int stageOfFault = random.nextInt(4);
+      Runnable fault = random.nextBoolean() ? victim::restart : () -> victim.freeze(true);
+      AtomicBoolean hasStruck = new AtomicBoolean();
+      during =
+          (task, context) -> {
+            if (task.stage() == stageOfFault && !hasStruck.getAndSet(true)) {
+              CompletableFuture.runAsync(fault, work -> new Thread(work).start()).join();
+            }
+          };
+
+      try (Workflow workflow = open()) {
+        long sent = 0;
+        for (int stage = 0; stage < 5; stage++) {
+          sent = run(workflow, stage, sent);
+        }
+        finished++;
+        repeated += workflow.counts().retried() + workflow.counts().speculated();
+      } catch (LostBlockException allowed) {
+        repeated++;
+      }
+      victim.freeze(false);
+      if (random.nextInt(5) == 0) {
+        pool.close();
+        pool = newLeader();
+      }
+    }
+
+    assertThat(finished).isGreaterThan(12);
+    assertThat(repeated).isGreaterThan(5);
+  }
+
+  private WorkerPool newLeader() {
+    WorkerPool leader = new WorkerPool(() -> members, Machine.SECRET);
+    var unused = leader.members();
+    return leader;
+  }
+
+  private Workflow open() {
+    awaitThat(
+        () ->
+            pool.connections(members).stream()
+                .allMatch(it -> it.answers() && it.link().framesHeard() > 0));
+    return new WorkerWorkflow(pool.crewOf(members, SHARDS), WORK, SHARDS, SHARDS, pool.deaths());
+  }
+
+  /**
+   * Runs a stage, checks that it got what the last one's winners sent, and returns what it sent.
+   */
+  private static long run(Workflow workflow, int stage, long sentBefore) {
+    List<Adder> tasks =
+        IntStream.range(0, SHARDS).mapToObj(shard -> new Adder(stage, shard, false)).toList();
+    List<Sums> sums = workflow.run(new Stage<>(stage, "stage " + stage, List.of(stage + 1), tasks));
+    assertThat(sums.stream().mapToLong(Sums::received).sum()).isEqualTo(sentBefore);
+    return sums.stream().mapToLong(Sums::sent).sum();
+  }
+
+  /** Pushes have no acknowledgement, so this waits until the links have fallen quiet. */
+  private void awaitPushes() {
+    for (long before = -1, now;
+        (now = machines.stream().mapToLong(Machine::bytesCarried).sum()) != before;
+        before = now) {
+      LockSupport.parkNanos(1_000_000_000);
+    }
+  }
+
+  private static void awaitThat(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      LockSupport.parkNanos(10_000_000);
+    }
+  }
+}
