@@ -1,5 +1,6 @@
 package dev.deltaforge.server;
 
+import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
@@ -60,7 +61,7 @@ public final class Server implements AutoCloseable {
    * @param job declares the inputs; it also makes the runs, unless the store has deployments
    * @param runners is asked once for each term as leader, or with workers for each spell of large
    *     work
-   * @param budgetOnWorkers the CPU time for one record, if resident workers may take small work
+   * @param smallRuns is present if resident workers may take small work
    */
   public record Backend(
       Store store,
@@ -69,7 +70,7 @@ public final class Server implements AutoCloseable {
       Optional<Supplier<Lease>> child,
       Supplier<JobCode> job,
       Function<ExecutorWait, Runner> runners,
-      Optional<Duration> budgetOnWorkers) {
+      Optional<SmallRuns> smallRuns) {
     /** Makes one without workers. */
     public Backend(
         Store store,
@@ -148,12 +149,12 @@ public final class Server implements AutoCloseable {
         () -> {
           var end = new CompletableFuture<Void>();
           Supplier<Runner> large = () -> runner(backend, watchdog.during(end));
+          long term = election.term();
           Supplier<Runner> runners =
               () ->
                   backend
-                      .budgetOnWorkers()
-                      .<Runner>map(
-                          budget -> new ClusterRunner(uploads.newPool(), store, budget, large))
+                      .smallRuns()
+                      .map(small -> uploads.newRunner(term, store, small, large))
                       .orElseGet(large);
           var leader = new LocalService(store, backend.job(), runners, settings.poison());
           leader.parseOn(uploads::parsers, uploads.childParser());

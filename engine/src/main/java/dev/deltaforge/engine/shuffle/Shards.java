@@ -10,6 +10,16 @@ public record Shards(int count, int partitions) implements Serializable {
     }
   }
 
+  /**
+   * Returns the fewest shards such that the largest has as few partitions as these cores allow. The
+   * number seldom changes with the cores, and the cores that are left can stand in for others.
+   */
+  public static int fewest(int cores, int partitions) {
+    int workable = Math.max(1, cores);
+    int longest = (partitions + workable - 1) / workable;
+    return (partitions + longest - 1) / longest;
+  }
+
   /** Returns the shard that has this partition. */
   public int of(int partition) {
     return (int) ((long) partition * count / partitions);

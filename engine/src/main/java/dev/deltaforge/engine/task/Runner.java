@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.task;
 
+import java.util.Optional;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.model.State;
@@ -71,6 +72,18 @@ public interface Runner extends AutoCloseable {
    * that come meanwhile. It needs no closing.
    */
   default Runner background() {
+    return this;
+  }
+
+  /** Tells on which machine a shard's files will next be read. */
+  interface ShardHosts {
+    ShardHosts UNKNOWN = (shard, shards) -> Optional.empty();
+
+    Optional<String> of(int shard, int shards);
+  }
+
+  /** Returns a view of this runner for large work, whose tasks prefer those machines. */
+  default Runner placedBy(ShardHosts hosts) {
     return this;
   }
 

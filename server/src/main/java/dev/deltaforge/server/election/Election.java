@@ -64,6 +64,11 @@ public interface Election extends AutoCloseable {
 
   boolean leads();
 
+  /** Returns the highest term that this server knows of. */
+  default long term() {
+    return 0;
+  }
+
   @Override
   void close();
 }

@@ -230,6 +230,11 @@ public final class StoreElection implements Election {
   }
 
   @Override
+  public long term() {
+    return terms.current();
+  }
+
+  @Override
   public boolean leads() {
     return terms.leads();
   }

@@ -1,5 +1,6 @@
 package dev.deltaforge.server.ingest;
 
+import dev.deltaforge.worker.leader.Member;
 import dev.deltaforge.engine.local.TaskHost;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -20,7 +21,7 @@ public final class ResidentWorker implements AutoCloseable {
   static final String TOPIC = "describe-worker";
 
   /** Where an ingest process takes tasks, and on how many threads. The zone may be empty. */
-  public record Settings(int port, String zone, int threads) {}
+  public record Settings(int port, String zone, int threads, long lookupCacheBytes) {}
 
   private final String zone;
   private final int threads;
@@ -33,7 +34,7 @@ public final class ResidentWorker implements AutoCloseable {
             DiskCache.fromEnvironment().wrap(store.storage(), store.id()),
             store.storage(),
             settings.threads(),
-            new BlockCache(BlockCache.defaultBudgetBytes()));
+            new BlockCache(settings.lookupCacheBytes()));
     zone = settings.zone();
     threads = tasks.threads();
     worker =
@@ -57,9 +58,9 @@ public final class ResidentWorker implements AutoCloseable {
     }
   }
 
-  WorkerPool.Member describe(String url) {
+  Member describe(String url) {
     long room = new File(System.getProperty("java.io.tmpdir")).getUsableSpace();
-    return new WorkerPool.Member(
+    return new Member(
         new Address(URI.create(url).getHost(), listener.port()), zone, threads, room);
   }
 

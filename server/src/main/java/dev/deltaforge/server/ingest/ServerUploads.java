@@ -1,5 +1,8 @@
 package dev.deltaforge.server.ingest;
 
+import dev.deltaforge.engine.task.SmallRuns;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.worker.leader.ClusterRunner;
 import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
 
@@ -181,9 +184,10 @@ public final class ServerUploads implements AutoCloseable {
             TimeUnit.MILLISECONDS);
   }
 
-  /** Returns the workers among the ingest processes, for one term as leader. */
-  public WorkerPool newPool() {
-    return new WorkerPool(directory::members, peers.linkSecret());
+  /** Returns a runner on the workers among the ingest processes, for one term as leader. */
+  public Runner newRunner(long term, Store store, SmallRuns settings, Supplier<Runner> large) {
+    return ClusterRunner.sparing(
+        directory, WorkerPool.ofTerm(term, peers.linkSecret()), store, settings, large);
   }
 
   public Roster roster() {

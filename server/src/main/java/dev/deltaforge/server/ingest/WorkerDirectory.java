@@ -1,5 +1,7 @@
 package dev.deltaforge.server.ingest;
 
+import dev.deltaforge.worker.leader.WorkerSource;
+import dev.deltaforge.worker.leader.Member;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import dev.deltaforge.server.peer.Peers;
@@ -15,45 +17,41 @@ import java.util.function.Supplier;
  * Knows which of the listed ingest processes take tasks, and where. Followers keep it up to date
  * too, so that a new leader need not ask. Thread-safe.
  */
-final class WorkerDirectory {
-  private static final Duration BETWEEN_QUESTIONS = Duration.ofSeconds(30);
-
-  /** One that has left may be restarting, and to move the shards would empty every cache. */
-  private static final Duration KEPT_AFTER_LEAVING = Duration.ofMinutes(5);
+final class WorkerDirectory implements WorkerSource {
+  private static final Duration AFTER_AN_ANSWER = Duration.ofSeconds(60);
+  private static final Duration WITHOUT_AN_ANSWER = Duration.ofSeconds(2);
 
   private final Peers peers;
   private final Supplier<List<String>> urls;
-  private final Map<String, Long> askedNanos = new ConcurrentHashMap<>();
-  private final Map<String, WorkerPool.Member> members = new ConcurrentHashMap<>();
+  private final Map<String, Long> dueNanos = new ConcurrentHashMap<>();
+  private final Map<String, Member> members = new ConcurrentHashMap<>();
 
   WorkerDirectory(Peers peers, Supplier<List<String>> urls) {
     this.peers = peers;
     this.urls = urls;
   }
 
-  /**
-   * Returns those that have answered, even if they have just left, and asks the others without
-   * waiting.
-   */
-  List<WorkerPool.Member> members() {
+  /** Returns those that have answered, and asks the others without waiting. */
+  @Override
+  public List<Member> members() {
     Set<String> listed = Set.copyOf(urls.get());
-    long now = System.nanoTime();
-    askedNanos.values().removeIf(asked -> now - asked > KEPT_AFTER_LEAVING.toNanos());
-    members.keySet().retainAll(askedNanos.keySet());
+    dueNanos.keySet().retainAll(listed);
+    members.keySet().retainAll(listed);
 
+    long now = System.nanoTime();
     for (String url : listed) {
-      if (now - askedNanos.getOrDefault(url, now) > BETWEEN_QUESTIONS.toNanos()
-          || !askedNanos.containsKey(url)) {
-        askedNanos.put(url, now);
+      if (now - dueNanos.getOrDefault(url, now) >= 0) {
+        dueNanos.put(url, now + WITHOUT_AN_ANSWER.toNanos());
         var unused =
             peers
                 .call(url, ResidentWorker.TOPIC, WIRE.write(url))
                 .thenAccept(
-                    reply ->
-                        members.compute(
-                            url, (same, old) -> WIRE.read(reply, WorkerPool.Member.class)));
+                    reply -> {
+                      members.compute(url, (same, old) -> WIRE.read(reply, Member.class));
+                      dueNanos.put(url, now + AFTER_AN_ANSWER.toNanos());
+                    });
       }
     }
-    return listed.isEmpty() ? List.of() : List.copyOf(members.values());
+    return List.copyOf(members.values());
   }
 }

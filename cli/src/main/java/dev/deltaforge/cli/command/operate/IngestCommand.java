@@ -1,5 +1,6 @@
 package dev.deltaforge.cli.command.operate;
 
+import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.engine.watch.Retirement;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -62,12 +63,21 @@ public final class IngestCommand extends Subcommand {
       description = "With --task-port: its partner is of another zone.")
   String zone = "";
 
+  @Option(
+      names = "--lookup-cache-mib",
+      paramLabel = "N",
+      description = "With --task-port: its block cache. Default: an eighth of the heap.")
+  Optional<Integer> lookupCacheMib;
+
   @Override
   public Integer call() throws InterruptedException {
     require(
         taskPort.orElse(1) >= 1 && taskPort.orElse(1) <= 65535,
         "--task-port must be from 1 to 65535.");
     require(threads >= 1, "--threads must be at least 1.");
+    require(lookupCacheMib.orElse(0) >= 0, "--lookup-cache-mib must be at least 0.");
+    long lookupCacheBytes =
+        lookupCacheMib.map(mib -> (long) mib << 20).orElseGet(BlockCache::defaultBudgetBytes);
     List<String> urls = servers.stream().map(url -> url.strip().replaceAll("/+$", "")).toList();
     require(
         !urls.isEmpty()
@@ -92,7 +102,7 @@ public final class IngestCommand extends Subcommand {
               ingest,
               urls,
               address,
-              taskPort.map(port -> new ResidentWorker.Settings(port, zone, threads)))) {
+              taskPort.map(port -> new ResidentWorker.Settings(port, zone, threads, lookupCacheBytes)))) {
         if (isFirst) {
           report(
               Map.of("url", server.url()),

@@ -1,5 +1,10 @@
 package dev.deltaforge.launcher.daemon;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.Locale;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.Product;
 import dev.deltaforge.launcher.catchup.Disks;
@@ -70,6 +75,10 @@ final class IngestProcess extends Program {
             .arguments("--task-port", daemon.port("tasks"), "--threads", cores);
     Optional.ofNullable(cluster.topology().zoneByHost().get(daemon.host()))
         .ifPresent(zone -> ingest.arguments("--zone", zone));
+    mibOf("spark.deltaforge.cache.size")
+        .ifPresent(mib -> ingest.environment("DELTAFORGE_CACHE_MIB", Math.max(1, mib)));
+    mibOf("spark.deltaforge.lookupCache.size")
+        .ifPresent(mib -> ingest.arguments("--lookup-cache-mib", mib));
     keystore().ifPresent(file -> ingest.arguments(KEYSTORE, file));
     ClientAccess.tokens(cluster).forEach(ingest::environment);
     return ingest;
@@ -99,6 +108,23 @@ final class IngestProcess extends Program {
   @Override
   List<String> neededFiles() {
     return List.of("conf/" + STARTED, "tmp");
+  }
+
+  /** A worker's caches are sized as an executor's are. */
+  private Optional<Long> mibOf(String setting) {
+    return Optional.ofNullable(cluster.description().settings().get(setting))
+        .map(size -> bytesOf(setting, size) >> 20);
+  }
+
+  private static long bytesOf(String setting, String size) {
+    Matcher parts = Pattern.compile("(?i)(\\d{1,15})([kmgt]?)b?").matcher(size.strip());
+    if (!parts.matches()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "%s must be a size such as 512m or 8g, not '%s'.".formatted(setting, size));
+    }
+    int power = " kmgt".indexOf(parts.group(2).toLowerCase(Locale.ROOT));
+    return Long.parseLong(parts.group(1)) << 10 * power;
   }
 
   private boolean isOutdated() throws IOException {

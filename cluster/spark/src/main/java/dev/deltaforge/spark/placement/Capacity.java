@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.placement;
 
+import dev.deltaforge.engine.shuffle.Shards;
 import java.util.OptionalInt;
 
 /**
@@ -41,11 +42,11 @@ public record Capacity(int coresHere, int coresKnown, int preferredCores, long s
   public int shards(long inputBytes, int partitions) {
     if (!hasOtherWorkers(partitions)) {
       boolean isBig = coresHere > 0 && inputBytes > BIG_RUN_BYTES * coresHere;
-      return fewestShards(isBig ? coresHere : coresKnown, partitions);
+      return Shards.fewest(isBig ? coresHere : coresKnown, partitions);
     }
-    int preferred = fewestShards(preferredCores, partitions);
+    int preferred = Shards.fewest(preferredCores, partitions);
     long worthwhile = Math.min(coresHere, LEAST_WIDENING * inputBytes / smallRunBytes);
-    int wide = inWaves(inputBytes, partitions).orElse(fewestShards((int) worthwhile, partitions));
+    int wide = inWaves(inputBytes, partitions).orElse(Shards.fewest((int) worthwhile, partitions));
     return inputBytes > smallRunBytes * preferred && wide >= LEAST_GAIN * preferred
         ? wide
         : preferred;
@@ -54,7 +55,7 @@ public record Capacity(int coresHere, int coresKnown, int preferredCores, long s
   /** Returns as {@link #shards}, but never leaves the preferred workers for other workers. */
   public int preferredShards(long inputBytes, int partitions) {
     return hasOtherWorkers(partitions)
-        ? fewestShards(preferredCores, partitions)
+        ? Shards.fewest(preferredCores, partitions)
         : shards(inputBytes, partitions);
   }
 
@@ -69,9 +70,9 @@ public record Capacity(int coresHere, int coresKnown, int preferredCores, long s
    * the cores, and in any case a quarter. A single core cannot be shared.
    */
   public int backgroundShards(int partitions) {
-    int preferred = fewestShards(preferredCores, partitions);
+    int preferred = Shards.fewest(preferredCores, partitions);
     int free = Math.max(2 * preferred <= coresHere ? preferred : 0, (coresHere + 3) / 4);
-    return fewestShards(coresHere - free, partitions);
+    return Shards.fewest(coresHere - free, partitions);
   }
 
   /**
@@ -79,7 +80,7 @@ public record Capacity(int coresHere, int coresKnown, int preferredCores, long s
    * task and fast cores do more than slow ones.
    */
   private OptionalInt inWaves(long inputBytes, int partitions) {
-    int wave = fewestShards(coresKnown, partitions);
+    int wave = Shards.fewest(coresKnown, partitions);
     long worthwhile = Math.min(MOST_SHARDS_PER_CORE, inputBytes / wave / BIG_RUN_BYTES);
     long waves =
         Math.min(worthwhile, Math.max(MOST_SHARDS_PER_CORE_AT_SCALE, SHARDS_AT_SCALE / wave));
@@ -90,16 +91,7 @@ public record Capacity(int coresHere, int coresKnown, int preferredCores, long s
 
   /** Returns whether a large run can use more shards than the preferred workers have. */
   boolean hasOtherWorkers(int partitions) {
-    return fewestShards(preferredCores, partitions) < fewestShards(coresKnown, partitions);
+    return Shards.fewest(preferredCores, partitions) < Shards.fewest(coresKnown, partitions);
   }
 
-  /**
-   * Returns the fewest shards such that the largest has as few partitions as these cores allow. The
-   * number seldom changes with the cores, and the spare cores serve as substitutes.
-   */
-  static int fewestShards(int cores, int partitions) {
-    int workable = Math.max(1, cores);
-    int longest = (partitions + workable - 1) / workable;
-    return (partitions + longest - 1) / longest;
-  }
 }

@@ -65,7 +65,7 @@ final class ShardAssignment {
     this.slowHosts = slowHosts;
     this.workers = workers;
     int cores = coresOf(worker -> true);
-    shards = new Shards(Capacity.fewestShards(Math.min(cores, mostCores), partitions), partitions);
+    shards = new Shards(Shards.fewest(Math.min(cores, mostCores), partitions), partitions);
     pairs = pairsByScore(partitions);
     owners = matchAmong(worker -> true);
     int coresHere = coresOf(Worker::isHere);

@@ -1,5 +1,8 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.engine.task.SmallRuns;
+import dev.deltaforge.engine.task.FaultInjection;
+import java.time.Duration;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.api.Job;
@@ -14,7 +17,6 @@ import dev.deltaforge.spark.host.CacheSettings;
 import dev.deltaforge.spark.placement.PreferredWorkerCount;
 import dev.deltaforge.spark.shuffle.Routing;
 import dev.deltaforge.spark.spi.ShufflePlugin;
-import dev.deltaforge.spark.worker.FaultInjection;
 import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.StorageProvider;
@@ -146,7 +148,12 @@ final class Settings {
             : Integer.parseInt(conf.get("spark.deltaforge.shuffle.directPeers")));
   }
 
-  static PreferredWorkerCount preferredCount(SparkConf conf) {
+  static SmallRuns smallRuns(SparkConf conf) {
+    return new SmallRuns(
+        WorkerPlugin.recordBudget(conf), fixedWorkers(conf), smallRunBytes(conf), faults(conf));
+  }
+
+  private static OptionalInt fixedWorkers(SparkConf conf) {
     String count = conf.get("spark.deltaforge.preferredWorkers");
     if (!count.matches("auto|[1-9]\\d{0,5}")) {
       throw new DeltaForgeException(
@@ -154,8 +161,12 @@ final class Settings {
           "spark.deltaforge.preferredWorkers must be 'auto' or a number of workers, not '%s'."
               .formatted(count));
     }
+    return count.equals("auto") ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(count));
+  }
+
+  static PreferredWorkerCount preferredCount(SparkConf conf) {
     return new PreferredWorkerCount(
-        count.equals("auto") ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(count)),
+        fixedWorkers(conf),
         CacheSettings.of(conf).disk().capacityBytes(),
         SharedCluster.of(conf).isPresent()
             ? PreferredWorkerCount.FEWEST_IF_SHARED

@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.RunnerProvider;
@@ -27,6 +28,11 @@ public final class SparkProvider implements RunnerProvider {
   @Override
   public Runner connectAsGuest(String masterUrl, Store store, Optional<Duration> recordBudget) {
     return SparkRunner.asGuest(masterUrl, store, settings(recordBudget));
+  }
+
+  @Override
+  public SmallRuns smallRuns(Optional<Duration> recordBudget) {
+    return Settings.smallRuns(Settings.withDefaults(settings(recordBudget)));
   }
 
   private static SparkConf settings(Optional<Duration> recordBudget) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.runner;
 
+import java.util.stream.IntStream;
 import dev.deltaforge.engine.cost.SlowHosts;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.ExecutorWait;
@@ -115,17 +116,22 @@ final class SparkRunner implements Runner {
 
   @Override
   public Workflow open(JobCode job, int shards) {
-    return workflow(job, shards, Reads.CACHED, /* isBackground= */ false);
+    return workflow(job, shards, Reads.CACHED, /* isBackground= */ false, ShardHosts.UNKNOWN);
+  }
+
+  @Override
+  public Runner placedBy(ShardHosts hosts) {
+    return new View(Reads.CACHED, /* isBackground= */ false, hosts);
   }
 
   @Override
   public Runner uncached() {
-    return new View(Reads.ORIGINALS, /* isBackground= */ false);
+    return new View(Reads.ORIGINALS, /* isBackground= */ false, ShardHosts.UNKNOWN);
   }
 
   @Override
   public Runner background() {
-    return new View(Reads.CACHED, /* isBackground= */ true);
+    return new View(Reads.CACHED, /* isBackground= */ true, ShardHosts.UNKNOWN);
   }
 
   @Override
@@ -191,14 +197,14 @@ final class SparkRunner implements Runner {
     application.close();
   }
 
-  private Workflow workflow(JobCode job, int shards, Reads reads, boolean isBackground) {
+  private Workflow workflow(JobCode job, int shards, Reads reads, boolean isBackground, ShardHosts hosts) {
     Application current = application();
     // Every executor reads them at the start of its first task.
     List<String> jars = List.copyOf(job.jars());
     if (announcedJars.addAll(jars)) {
       storage.expectReaders(jars, current.registry().present().size());
     }
-    return new SparkWorkflow(current, storage::route, job, shards, reads, isBackground);
+    return new SparkWorkflow(current, storage::route, job, shards, reads, isBackground, hosts);
   }
 
   private synchronized Application application() {
@@ -252,15 +258,30 @@ final class SparkRunner implements Runner {
   private final class View implements Runner {
     private final Reads reads;
     private final boolean isBackground;
+    private final ShardHosts hosts;
 
-    View(Reads reads, boolean isBackground) {
+    View(Reads reads, boolean isBackground, ShardHosts hosts) {
+      this.hosts = hosts;
       this.reads = reads;
       this.isBackground = isBackground;
     }
 
     @Override
     public Runner uncached() {
-      return new View(Reads.ORIGINALS, isBackground);
+      return new View(Reads.ORIGINALS, isBackground, hosts);
+    }
+
+    @Override
+    public Runner background() {
+      return new View(reads, /* isBackground= */ true, hosts);
+    }
+
+    @Override
+    public int[] readers(List<FilePosition> positions, int shards) {
+      return ReadLocality.choose(
+          positions,
+          storage.holders(positions),
+          IntStream.range(0, shards).mapToObj(it -> hosts.of(it, shards).stream().toList()).toList());
     }
 
     @Override
@@ -290,7 +311,7 @@ final class SparkRunner implements Runner {
 
     @Override
     public Workflow open(JobCode job, int shards) {
-      return workflow(job, shards, reads, isBackground);
+      return workflow(job, shards, reads, isBackground, hosts);
     }
 
     @Override

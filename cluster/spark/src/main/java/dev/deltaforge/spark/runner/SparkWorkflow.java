@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.LostBlockException;
@@ -79,7 +80,8 @@ final class SparkWorkflow implements Workflow {
       JobCode job,
       int shards,
       Reads reads,
-      boolean isBackground) {
+      boolean isBackground,
+      Runner.ShardHosts hosts) {
     this.isBackground = isBackground;
     this.route = route;
     this.application = application;
@@ -103,7 +105,7 @@ final class SparkWorkflow implements Workflow {
             shardsPerWorker,
             isBackground
                 ? registry::backgroundLocations
-                : shard -> registry.preferredLocations(shard, shards),
+                : shard -> hosts.of(shard, shards).map(List::of).orElseGet(() -> registry.preferredLocations(shard, shards)),
             registry.disks());
     spark.addSparkListener(attempts);
     // A run must not wait for a preferred worker that background work holds.

@@ -1,5 +1,8 @@
 package dev.deltaforge.spark.worker;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.deltaforge.engine.task.FaultInjection;
+import java.util.Objects;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Spool;
@@ -59,7 +62,7 @@ public record StageFunction<R extends Serializable>(
     List<ShuffleBlock> inbox = new ArrayList<>();
     try (Spool received = resources.spool()) {
       resources.storage().follow(route);
-      faults.inject(FaultInjection.Moment.BEFORE_WORK, spark);
+      inject(FaultInjection.Moment.BEFORE_WORK, spark);
       bundles.forEachRemaining(
           bundle -> Bundles.unpack(bundle, block -> inbox.add(received.add(block))));
       record Ran<T>(T result, BundleWriter writer) {}
@@ -75,7 +78,7 @@ public record StageFunction<R extends Serializable>(
           new SupervisedAttempt(resources.driver(), spark, outcomes.id(), task).run(attempt);
       BundleWriter writer = ran.writer();
       R result = ran.result();
-      faults.inject(FaultInjection.Moment.AFTER_WORK, spark);
+      inject(FaultInjection.Moment.AFTER_WORK, spark);
       List<Traffic> destinations = writer.finish(routing.driverBytesOfEach(tasks));
       BitSet twoHops = twoHops(task.shard(), destinations, resources.driver());
       outcomes.add(
@@ -97,6 +100,19 @@ public record StageFunction<R extends Serializable>(
       outcomes.add(new Checksummed<>(new Outcome.Failed<>(task.shard(), inbox.size(), failure)));
       return Collections.emptyIterator();
     }
+  }
+
+  /** The same attempts of an application are hit each time. */
+  private void inject(FaultInjection.Moment moment, TaskContext spark) {
+    long seed =
+        Hashing.komihash5_0()
+            .hashStream()
+            .putInt(spark.stageId())
+            .putInt(spark.stageAttemptNumber())
+            .putInt(spark.partitionId())
+            .putInt(spark.attemptNumber())
+            .getAsLong();
+    faults.inject(moment, seed, spark.attemptNumber() == 0, () -> SparkCalls.endIfKilled(spark));
   }
 
   private BitSet twoHops(int shard, List<Traffic> destinations, PluginContext driver) {

@@ -78,13 +78,8 @@ final class SupervisedAttempt {
 
   private TaskSupervisor supervisor(
       CrashReporter crashReporter, Consumer<RuntimeException> giveUp) {
-    long budgetMillis =
-        driver
-            .conf()
-            .getTimeAsMs(
-                WorkerPlugin.RECORD_BUDGET, TaskSupervisor.DEFAULT_RECORD_BUDGET.toMillis() + "ms");
     return new TaskSupervisor(
-        Duration.ofMillis(budgetMillis),
+        WorkerPlugin.recordBudget(driver.conf()),
         () -> SparkCalls.endIfKilled(spark),
         crashReporter,
         giveUp);

@@ -1,5 +1,7 @@
 package dev.deltaforge.spark.worker;
 
+import java.time.Duration;
+import dev.deltaforge.engine.watch.TaskSupervisor;
 import org.apache.logging.log4j.ThreadContext;
 import org.apache.spark.SparkConf;
 import org.apache.spark.api.plugin.DriverPlugin;
@@ -22,6 +24,12 @@ public final class WorkerPlugin implements SparkPlugin {
     String others = conf.contains("spark.plugins") ? "," + conf.get("spark.plugins") : "";
     conf.set("spark.plugins", WorkerPlugin.class.getName() + others);
     conf.set(STORE, location).set(STORE_ID, storeId).set(PARTITIONS, partitions + "");
+  }
+
+  /** Returns the CPU time for one input record. */
+  public static Duration recordBudget(SparkConf conf) {
+    return Duration.ofMillis(
+        conf.getTimeAsMs(RECORD_BUDGET, TaskSupervisor.DEFAULT_RECORD_BUDGET.toMillis() + "ms"));
   }
 
   @Override

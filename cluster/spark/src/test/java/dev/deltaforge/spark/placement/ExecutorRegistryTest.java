@@ -271,24 +271,7 @@ class ExecutorRegistryTest {
             shard -> assertThat(standbyFiles.get(after.get(shard))).contains(files.get(shard)));
   }
 
-  @Test
-  void noReserveIsKeptInACacheThatIsShortOfRoom() {
-    FileToCache file = new FileToCache("state/a", 100, 0, 0);
-    FileList share = new FileList(List.of(file), List.of(file));
 
-    assertThat(share.standbyWithin(400)).containsExactly(file);
-    assertThat(share.standbyWithin(300)).isEmpty();
-  }
-
-  @Test
-  void keptInputIsFetchedOnlyIntoTheRoomThatDerivedStateLeaves() {
-    FileToCache state = new FileToCache("state/a", 100, 0, 0);
-    FileToCache bodies = new FileToCache("input/a", 150, 0, 0);
-    var share = new FileList(List.of(state, bodies, bodies), List.of(state));
-
-    assertThat(share.standbyWithin(400)).containsExactly(state);
-    assertThat(share.ownWithin(400)).containsExactly(state, bodies);
-  }
 
   @Test
   void aNewLeaderHasTheOldPreferredWorkersBeforeTheOtherWorkersHaveCome() {

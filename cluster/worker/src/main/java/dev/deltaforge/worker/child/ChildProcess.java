@@ -151,7 +151,7 @@ final class ChildProcess {
         if (line.startsWith(ChildSide.PORT) && !connected.isDone()) {
           int port = Integer.parseInt(line.substring(ChildSide.PORT.length()));
           Connection connection =
-              new Connection(new Address(ChildSide.HOST, port), secret, /* isDoubted= */ false);
+              new Connection(new Address(ChildSide.HOST, port), secret, 0, /* isDoubted= */ false);
           connection.retirement().thenAccept(this::retire);
           connected.complete(connection);
         } else {

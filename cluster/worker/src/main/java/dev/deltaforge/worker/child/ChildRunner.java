@@ -1,5 +1,7 @@
 package dev.deltaforge.worker.child;
 
+import java.util.stream.Stream;
+import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.local.TaskHost;
@@ -80,7 +82,7 @@ public final class ChildRunner implements Runner {
   @Override
   public Workflow open(JobCode job, int shards) {
     var work =
-        new Messages.Work(JobName.of(job), isCached, isBackground, recordBudget, storage.route());
+        new Messages.Work(JobName.of(job), isCached, isBackground, recordBudget, FaultInjection.NONE, storage.route());
     var workflow = new WorkerWorkflow(new OneChild(), work, shards, slots(), child.deaths());
     synchronized (shared) {
       shared.workflows.add(workflow);
@@ -104,13 +106,18 @@ public final class ChildRunner implements Runner {
     private Connection current;
 
     @Override
-    public List<Connection> candidates(int shard) {
+    public List<Connection> pair(int shard) {
       if (current == null) {
         Lease lease = child.lease();
         current = lease.connection();
         Optional.ofNullable(leases.put(current, lease)).ifPresent(Lease::close);
       }
       return List.of(current);
+    }
+
+    @Override
+    public Stream<Connection> others(int shard) {
+      return Stream.empty();
     }
 
     @Override

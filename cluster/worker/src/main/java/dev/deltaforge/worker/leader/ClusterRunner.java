@@ -1,5 +1,10 @@
 package dev.deltaforge.worker.leader;
 
+import dev.deltaforge.engine.task.SmallRuns;
+import dev.deltaforge.engine.cost.CostModel;
+import dev.deltaforge.worker.link.Address;
+import java.util.Optional;
+import java.util.stream.Stream;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.shuffle.Shards;
@@ -10,7 +15,6 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.model.State;
-import dev.deltaforge.worker.leader.WorkerPool.Member;
 import dev.deltaforge.worker.task.FileList;
 import dev.deltaforge.worker.task.FileToCache;
 import dev.deltaforge.worker.task.Messages;
@@ -25,40 +29,84 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Runs small work on resident workers, and large work on another runner, such as Spark's. The
- * number of shards tells which is which: large work always gets more than the workers have.
+ * Runs small work on pairs of workers, and large work on another runner, such as Spark's. The number
+ * of shards tells which is which: large work always gets more than the pairs have.
  */
 public final class ClusterRunner implements Runner {
-  /** Pieces travel whole, and a lost worker may start the run again. */
-  private static final long MOST_BYTES_A_SHARD = 16 << 20;
+  /**
+   * Work may be so many times larger if nearly all workers are in pairs anyway. Beyond that it needs
+   * a shuffle that can make lost blocks again.
+   */
+  private static final int WITHOUT_OTHER_WORKERS = 8;
+
+  /** To leave the pairs must multiply the cores by this, to make up for cold caches. */
+  private static final double LEAST_GAIN = 1.5;
 
   private final WorkerPool pool;
+  private final Placement placement;
   private final Store store;
-  private final Duration recordBudget;
-  private final OnDemandRunner large;
+  private final SmallRuns settings;
+  private final Runner large;
   private final Set<WorkerWorkflow> workflows = Collections.newSetFromMap(new WeakHashMap<>());
+  private volatile boolean knowsAState;
   private boolean isClosed;
 
-  /** Takes over the pool. It holds a runner for large work only while there is some. */
+  /** Takes over the pool and the runner for large work. */
   public ClusterRunner(
-      WorkerPool pool, Store store, Duration recordBudget, Supplier<Runner> large) {
+      WorkerSource source, WorkerPool pool, Store store, SmallRuns settings, Runner large) {
     this.pool = pool;
     this.store = store;
-    this.recordBudget = recordBudget;
-    this.large = new OnDemandRunner(large, () -> !pool.members().isEmpty());
+    this.settings = settings;
+    this.large = large;
+    placement = new Placement(source, pool, store, settings);
+  }
+
+  /**
+   * Returns one that holds a runner for large work only while there is some, or while a store's
+   * first build is to come. Without workers it holds one all the time, and waits for it here.
+   */
+  public static Runner sparing(
+      WorkerSource source,
+      WorkerPool pool,
+      Store store,
+      SmallRuns settings,
+      Supplier<Runner> runners) {
+    var large = new OnDemandRunner(runners);
+    var runner = new ClusterRunner(source, pool, store, settings, large);
+    large.keepUnless(() -> runner.knowsAState && runner.smallShards() > 0);
+    try {
+      runner.knowsAState = store.head().number() > 0;
+      if (runner.smallShards() == 0) {
+        large.start();
+      } else if (!runner.knowsAState) {
+        large.startSoon();
+      }
+      return runner;
+    } catch (RuntimeException | Error e) {
+      runner.close();
+      throw e;
+    }
+  }
+
+  /** Returns the size of a store, as far as it decides how many workers that deserves. */
+  public static long sizeOf(State state) {
+    // Compaction does not change the size of the input. But bodies in blob files need no cache.
+    long segments = state.bytes();
+    return Math.max(segments / 2, Math.min(2 * segments, CostModel.inputBytesIn(state)));
   }
 
   @Override
   public int shards(long inputBytes, int partitions) {
-    int small = smallShards();
-    return small > 0 && inputBytes <= small * MOST_BYTES_A_SHARD
-        ? small
-        : wide(large.shards(inputBytes, partitions), partitions);
+    return isSmall(inputBytes)
+        ? smallShards()
+        : wide(large().shards(inputBytes, partitions), partitions);
   }
 
+  /** A full run's files should land where the next small run will look for them. */
   @Override
   public int roamingShards(long inputBytes, int partitions) {
-    return wide(large.roamingShards(inputBytes, partitions), partitions);
+    placement.growTo(inputBytes);
+    return wide(large().roamingShards(inputBytes, partitions), partitions);
   }
 
   @Override
@@ -69,87 +117,84 @@ public final class ClusterRunner implements Runner {
 
   @Override
   public int shardsOnOffer(long inputBytes, int partitions) {
-    int small = smallShards();
-    if (small == 0) {
+    if (smallShards() == 0) {
       return large.shardsOnOffer(inputBytes, partitions);
     }
-    return inputBytes <= small * MOST_BYTES_A_SHARD ? small : wide(cores(), partitions);
+    return isSmall(inputBytes) ? smallShards() : wide(cores(), partitions);
   }
 
   @Override
   public int cores() {
-    List<Member> workers = pool.members();
-    return workers.isEmpty() ? large.cores() : workers.stream().mapToInt(Member::threads).sum();
+    Placement.View now = placement.view();
+    return now.pairs().shards() == 0 || !placement.listsAll() ? large.cores() : now.threads();
   }
 
   @Override
   public long scratchBytes() {
-    List<Member> workers = pool.members();
-    return workers.isEmpty()
-        ? large.scratchBytes()
-        : workers.stream().mapToLong(Member::scratchBytes).sum();
+    Placement.View now = placement.view();
+    if (now.pairs().shards() == 0 || !placement.listsAll()) {
+      return large.scratchBytes();
+    }
+    return now.listed().isEmpty()
+        ? Long.MAX_VALUE
+        : now.listed().stream().mapToLong(Member::scratchBytes).sum();
   }
 
   @Override
   public int[] readers(List<FilePosition> positions, int shards) {
-    List<Member> workers = pool.members();
-    if (shards > WorkerPool.shardsOn(workers, store.partitions())) {
-      return large.readers(positions, shards);
+    Pairs pairs = placement.view().pairs();
+    if (shards > pairs.shards()) {
+      return large().readers(positions, shards);
     }
     return ReadLocality.choose(
         positions,
         store.storage().holders(positions),
-        IntStream.range(0, shards)
-            .mapToObj(it -> List.of(ownerOf(it, shards, workers).address().host()))
-            .toList());
+        IntStream.range(0, shards).mapToObj(it -> List.of(hostOf(pairs, it, shards))).toList());
   }
 
   @Override
   public Runner uncached() {
-    return large.uncached();
+    return large().uncached();
   }
 
   @Override
   public Runner background() {
-    return large.background();
+    return large().background();
+  }
+
+  @Override
+  public Runner placedBy(ShardHosts hosts) {
+    return large.placedBy(hosts);
   }
 
   @Override
   public void expect(State state) {
-    List<Member> workers = pool.members();
-    int count = WorkerPool.shardsOn(workers, store.partitions());
-    if (count == 0) {
+    placement.growTo(sizeOf(state));
+    if (placement.view().pairs().shards() == 0) {
       large.expect(state);
-      return;
+    } else if (state.bytes() > 0) {
+      knowsAState = true;
+      tellFiles(state, placement.settle().pairs());
     }
-
-    Shards shards = new Shards(count, store.partitions());
-    Map<Member, FileList> lists = new HashMap<>();
-    for (FileToCache file : FileToCache.of(state)) {
-      for (int shard : file.shardsIn(shards)) {
-        List<Member> pair = WorkerPool.preferenceOf(shard, count, workers);
-        lists.computeIfAbsent(pair.get(0), any -> FileList.empty()).own().add(file);
-        if (pair.size() > 1) {
-          lists.computeIfAbsent(pair.get(1), any -> FileList.empty()).standby().add(file);
-        }
-      }
-    }
-    lists.forEach(
-        (worker, files) -> pool.connections(List.of(worker)).forEach(it -> it.link().send(files)));
   }
 
   @Override
   public Workflow open(JobCode job, int shards) {
-    List<Member> workers = pool.members();
-    if (shards > WorkerPool.shardsOn(workers, store.partitions())) {
-      return large.open(job, shards);
+    Placement.View now = placement.settle();
+    if (shards > now.pairs().shards()) {
+      return large().open(job, shards);
     }
 
     var work =
-        new Messages.Work(JobName.of(job), true, false, recordBudget, store.storage().route());
-    var workflow =
-        new WorkerWorkflow(
-            pool.crewOf(workers, shards), work, shards, Integer.MAX_VALUE, pool.deaths());
+        new Messages.Work(
+            JobName.of(job),
+            true,
+            false,
+            settings.recordBudget(),
+            settings.faults(),
+            store.storage().route());
+    Crew crew = pool.crewOf(now.pairs(), now.listed(), shards);
+    var workflow = new WorkerWorkflow(crew, work, shards, Integer.MAX_VALUE, pool.deaths());
     synchronized (workflows) {
       workflows.add(workflow);
       if (isClosed) {
@@ -161,28 +206,51 @@ public final class ClusterRunner implements Runner {
 
   @Override
   public List<String> workers() {
-    List<Member> workers = pool.members();
-    return workers.isEmpty() ? large.workers() : namesOf(workers);
+    Placement.View now = placement.view();
+    if (now.pairs().shards() == 0 || !placement.listsAll()) {
+      return large.workers();
+    }
+    Stream<Address> spares =
+        now.listed().stream().map(Member::address).filter(it -> !now.pairs().owners().contains(it));
+    return Stream.concat(preferredWorkers().stream(), spares.map(Address::toString)).toList();
   }
 
   @Override
   public List<String> preferredWorkers() {
-    List<Member> workers = pool.members();
-    int count = WorkerPool.shardsOn(workers, store.partitions());
-    return count == 0
+    Pairs pairs = placement.view().pairs();
+    return pairs.shards() == 0
         ? large.preferredWorkers()
-        : namesOf(
-            IntStream.range(0, count)
-                .mapToObj(it -> ownerOf(it, count, workers))
-                .distinct()
-                .toList());
+        : pairs.owners().stream()
+            .distinct()
+            .filter(owner -> pool.to(owner).answers())
+            .map(Address::toString)
+            .toList();
   }
 
   @Override
   public void close() {
     stopAll();
+    placement.close();
     pool.close();
     large.close();
+  }
+
+  private void tellFiles(State state, Pairs pairs) {
+    if (pairs.shards() == 0) {
+      return;
+    }
+    Shards shards = new Shards(pairs.shards(), store.partitions());
+    Map<Address, FileList> lists = new HashMap<>();
+    for (FileToCache file : FileToCache.of(state)) {
+      for (int shard : file.shardsIn(shards)) {
+        List<Address> pair = pairs.of(shard);
+        lists.computeIfAbsent(pair.get(0), any -> FileList.empty()).own().add(file);
+        if (pair.size() > 1) {
+          lists.computeIfAbsent(pair.get(1), any -> FileList.empty()).standby().add(file);
+        }
+      }
+    }
+    lists.forEach((worker, files) -> pool.to(worker).link().send(files));
   }
 
   private void stopAll() {
@@ -193,19 +261,29 @@ public final class ClusterRunner implements Runner {
     }
   }
 
-  private List<String> namesOf(List<Member> workers) {
-    return pool.connections(workers).stream()
-        .filter(Connection::answers)
-        .map(it -> it.address().toString())
-        .toList();
+  /** Its tasks prefer the machines of the owners, whose caches keep what is written there. */
+  private Runner large() {
+    Pairs pairs = placement.view().pairs();
+    return pairs.shards() == 0
+        ? large
+        : large.placedBy((shard, shards) -> Optional.of(hostOf(pairs, shard, shards)));
   }
 
-  private static Member ownerOf(int shard, int shards, List<Member> workers) {
-    return WorkerPool.preferenceOf(shard, shards, workers).get(0);
+  private static String hostOf(Pairs pairs, int shard, int shards) {
+    return pairs.owners().get(pairs.shardAt(shard, shards)).host();
   }
 
   private int smallShards() {
-    return WorkerPool.shardsOn(pool.members(), store.partitions());
+    return placement.view().pairs().shards();
+  }
+
+  private boolean isSmall(long inputBytes) {
+    int small = smallShards();
+    long aShard = small == 0 ? Long.MAX_VALUE : inputBytes / small;
+    return small > 0
+        && (aShard <= settings.bytesAShard()
+            || (aShard / WITHOUT_OTHER_WORKERS <= settings.bytesAShard()
+                && cores() < LEAST_GAIN * small));
   }
 
   /** Twice the small number keeps each shard within one worker's range. */

@@ -29,6 +29,7 @@ public final class Connection implements AutoCloseable {
   private final CompletableFuture<String> retirement = new CompletableFuture<>();
   private final Address address;
   private final Link link;
+  private final Standing standing;
   private long framesSeen;
 
   /** When it was last heard or, while it owes an answer, since when it does. */
@@ -37,11 +38,16 @@ public final class Connection implements AutoCloseable {
   private boolean owesAnswer = true;
   private boolean isDoubted;
 
-  /** Starts to connect. One that {@code isDoubted} does not answer until it has been heard. */
-  public Connection(Address address, byte[] secret, boolean isDoubted) {
+  /**
+   * Starts to connect. One that {@code isDoubted} does not answer until it has been heard, and
+   * begins on probation.
+   */
+  public Connection(Address address, byte[] secret, long term, boolean isDoubted) {
+    standing = new Standing(isDoubted);
     this.address = address;
     this.isDoubted = isDoubted;
     link = Link.dial(address.host(), address.port(), secret, new Router());
+    link.send(new Messages.Leads(term));
     link.ping();
   }
 
@@ -74,8 +80,18 @@ public final class Connection implements AutoCloseable {
     }
   }
 
-  boolean isRetired() {
-    return retirement.isDone();
+  Standing standing() {
+    return standing;
+  }
+
+  /** Returns whether it would begin a task now. */
+  boolean isFree() {
+    return !retirement.isDone() && !standing.isBehind();
+  }
+
+  /** Returns whether a run may depend on it. */
+  boolean isFit() {
+    return isFree() && !standing.isOnProbation();
   }
 
   /** Returns a name that no other connection has. */
@@ -115,6 +131,8 @@ public final class Connection implements AutoCloseable {
       if (message instanceof Messages.Retires retires) {
         retirement.complete(retires.reason());
         return;
+      } else if (message instanceof Messages.Done || message instanceof Messages.Failed) {
+        standing.hear((Messages.Report) message);
       }
 
       Object content = message instanceof Link.Question question ? question.asked() : message;

@@ -2,14 +2,18 @@ package dev.deltaforge.worker.leader;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** The workers that one workflow may use. For that workflow's thread. */
 public interface Crew extends AutoCloseable {
   /**
-   * Returns a shard's workers, the best first. The second is the partner of the first. It may wait
-   * for one to start, and throws if none can.
+   * Returns a shard's owner, and then its partner if it has one. It may wait for one to start, and
+   * throws if none can.
    */
-  List<Connection> candidates(int shard);
+  List<Connection> pair(int shard);
+
+  /** Returns who might run a shard if neither of its pair can, the best first. */
+  Stream<Connection> others(int shard);
 
   /** Says in a sentence what became of a worker whose link has closed. */
   String fate(Connection lost);

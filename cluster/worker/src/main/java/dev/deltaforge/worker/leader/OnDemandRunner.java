@@ -1,5 +1,6 @@
 package dev.deltaforge.worker.leader;
 
+import org.slf4j.LoggerFactory;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
@@ -33,15 +34,14 @@ final class OnDemandRunner implements Runner {
   /** What all views have in common. */
   private static final class Holder {
     final Supplier<Runner> runners;
-    final BooleanSupplier isDispensable;
+    volatile BooleanSupplier isDispensable = () -> false;
     volatile Runner held;
     volatile boolean isClosed;
     final AtomicInteger users = new AtomicInteger();
     final AtomicLong uses = new AtomicLong();
 
-    Holder(Supplier<Runner> runners, BooleanSupplier isDispensable) {
+    Holder(Supplier<Runner> runners) {
       this.runners = runners;
-      this.isDispensable = isDispensable;
     }
 
     /** Call {@link #release} unless this throws. */
@@ -61,34 +61,67 @@ final class OnDemandRunner implements Runner {
     void release() {
       long seen = uses.get();
       if (users.decrementAndGet() == 0) {
-        CompletableFuture.delayedExecutor(
-                IDLE.toSeconds(),
-                TimeUnit.SECONDS,
-                work -> Daemons.named("idle-runner").newThread(work).start())
-            .execute(() -> giveBackUnlessUsedSince(seen));
+        lookLater(seen);
       }
     }
 
+    private void lookLater(long seen) {
+      CompletableFuture.delayedExecutor(
+              IDLE.toSeconds(),
+              TimeUnit.SECONDS,
+              work -> Daemons.named("idle-runner").newThread(work).start())
+          .execute(() -> giveBackUnlessUsedSince(seen));
+    }
+
     private synchronized void giveBackUnlessUsedSince(long seen) {
-      if (uses.get() == seen && users.get() == 0 && held != null && isDispensable.getAsBoolean()) {
-        Runner idle = held;
-        held = null;
-        idle.close();
+      if (uses.get() != seen || users.get() > 0 || held == null || isClosed) {
+        return;
+      } else if (!isDispensable.getAsBoolean()) {
+        lookLater(seen);
+        return;
       }
+      Runner idle = held;
+      held = null;
+      idle.close();
     }
   }
 
   private final Holder holder;
   private final UnaryOperator<Runner> view;
 
-  /** {@code isDispensable} says whether small work has another place to go. */
-  OnDemandRunner(Supplier<Runner> runners, BooleanSupplier isDispensable) {
-    this(new Holder(runners, isDispensable), UnaryOperator.identity());
+  OnDemandRunner(Supplier<Runner> runners) {
+    this(new Holder(runners), UnaryOperator.identity());
   }
 
   private OnDemandRunner(Holder holder, UnaryOperator<Runner> view) {
     this.holder = holder;
     this.view = view;
+  }
+
+  /** {@code isDispensable} says whether small work has another place to go. */
+  void keepUnless(BooleanSupplier isDispensable) {
+    holder.isDispensable = isDispensable;
+  }
+
+  void start() {
+    var unused = ask(runner -> runner);
+  }
+
+  void startSoon() {
+    Runnable start =
+        () -> {
+          try {
+            start();
+          } catch (DeltaForgeException e) {
+            LoggerFactory.getLogger(OnDemandRunner.class).debug("The work will try again.", e);
+          }
+        };
+    Daemons.named("early-runner").newThread(start).start();
+  }
+
+  @Override
+  public Runner placedBy(ShardHosts hosts) {
+    return new OnDemandRunner(holder, runner -> view.apply(runner).placedBy(hosts));
   }
 
   @Override

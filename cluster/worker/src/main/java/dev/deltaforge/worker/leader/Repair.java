@@ -2,52 +2,82 @@ package dev.deltaforge.worker.leader;
 
 import dev.deltaforge.worker.task.Messages;
 import java.time.Duration;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * Brings an attempt the pieces that it lacks, from any worker that holds them. They pass through
- * the leader, so that a broken link between two workers stops nothing.
+ * the leader, a parcel at a time, so that a broken link between two workers stops nothing. For the
+ * workflow's thread.
  */
-record Repair(WorkerWorkflow workflow, int stage, Try attempt) {
+final class Repair {
   /** A holder that is silent may only be collecting garbage, and a new start costs more. */
-  private static final Duration FOR_A_SILENT_HOLDER = Duration.ofSeconds(2);
+  private static final Duration FOR_A_SILENT_HOLDER = Duration.ofSeconds(1);
 
-  /** A holder's answer, which has no pieces if it has failed. */
-  record Fetched(Try attempt, Connection holder, Messages.Parcel parcel) {}
+  private static final long MOST_QUEUED_BYTES = 1 << 20;
+
+  /** A holder's answer, which is empty if it has failed. */
+  record Answer(Repair repair, Connection holder, Messages.Fetched fetched) {}
+
+  private static final class Lack {
+    final List<Connection> asked = new ArrayList<>();
+    int nextBlock;
+  }
+
+  private final WorkerWorkflow workflow;
+  private final int stage;
+  private final Try attempt;
+  private final Map<Integer, Lack> bySender = new HashMap<>();
+
+  /** The workers that owe an answer. */
+  private final Set<Connection> awaited = new HashSet<>();
+
+  private long progressNanos;
+
+  Repair(WorkerWorkflow workflow, int stage, Try attempt) {
+    this.workflow = workflow;
+    this.stage = stage;
+    this.attempt = attempt;
+  }
+
+  void add(int sender) {
+    bySender.putIfAbsent(sender, new Lack());
+    progressNanos = System.nanoTime();
+  }
 
   /** Asks for what can be asked for now. Returns false if some piece is out of reach. */
   boolean advance() {
-    Map<Connection, BitSet> questions = new HashMap<>();
-    boolean isPatient =
-        System.nanoTime() - attempt.lackingSinceNanos < FOR_A_SILENT_HOLDER.toNanos();
-    for (Map.Entry<Integer, List<Connection>> piece : attempt.lacking.entrySet()) {
-      List<Connection> asked = piece.getValue();
-      List<Connection> awaited = asked.stream().filter(attempt.fetchingFrom::contains).toList();
-      if (awaited.stream().anyMatch(Connection::answers)) {
-        continue;
-      }
+    if (attempt.worker.link().queuedBytes() > MOST_QUEUED_BYTES) {
+      progressNanos = System.nanoTime();
+      return true;
+    }
 
-      WorkerWorkflow.Winner sender = workflow.winners.get(piece.getKey());
+    Map<Connection, List<Messages.Tail>> questions = new HashMap<>();
+    boolean isPatient = System.nanoTime() - progressNanos < FOR_A_SILENT_HOLDER.toNanos();
+    for (Map.Entry<Integer, Lack> entry : bySender.entrySet()) {
+      Lack lack = entry.getValue();
+      WorkerWorkflow.Winner sender = workflow.winners.get(entry.getKey());
       List<Connection> holders =
-          Stream.of(sender.maker(), sender.secondPlace().apply(attempt.task.shard()))
-              .filter(
-                  it ->
-                      it != null
-                          && it != attempt.worker
-                          && !it.link().isClosed()
-                          && !asked.contains(it))
+          Stream.of(sender.routes().placeOf(attempt.task.shard()), sender.maker())
+              .filter(it -> it != null && it != attempt.worker && !it.link().isClosed())
+              .filter(it -> awaited.contains(it) || !lack.asked.contains(it))
               .toList();
       Optional<Connection> holder = holders.stream().filter(Connection::answers).findFirst();
-      if (holder.isPresent()) {
-        asked.add(holder.get());
-        questions.computeIfAbsent(holder.get(), first -> new BitSet()).set(piece.getKey());
-      } else if (!isPatient || (holders.isEmpty() && awaited.isEmpty())) {
+      if (holder.isEmpty() && (!isPatient || holders.isEmpty())) {
+        holders.forEach(it -> it.standing().heldUp());
         return false;
+      } else if (holder.isPresent() && !awaited.contains(holder.get())) {
+        lack.asked.add(holder.get());
+        var piece = new Messages.Piece(entry.getKey(), stage, attempt.task.shard());
+        questions
+            .computeIfAbsent(holder.get(), first -> new ArrayList<>())
+            .add(new Messages.Tail(piece, lack.nextBlock));
       }
     }
 
@@ -55,21 +85,32 @@ record Repair(WorkerWorkflow workflow, int stage, Try attempt) {
     return true;
   }
 
-  static void deliver(Fetched fetched) {
-    Try attempt = fetched.attempt();
-    attempt.fetchingFrom.remove(fetched.holder());
-    fetched.parcel().pieces().forEach(piece -> attempt.lacking.remove(piece.attempt()));
+  void deliver(Connection holder, Messages.Fetched fetched) {
+    awaited.remove(holder);
+    for (Messages.Part part : fetched.parcel().parts()) {
+      progressNanos = System.nanoTime();
+      if (part.isLast()) {
+        bySender.remove(part.piece().attempt());
+      }
+    }
+    for (Messages.Tail tail : fetched.rest()) {
+      Lack lack = bySender.get(tail.piece().attempt());
+      if (lack != null) {
+        lack.asked.remove(holder);
+        lack.nextBlock = Math.max(lack.nextBlock, tail.first());
+      }
+    }
     attempt.worker.link().send(fetched.parcel());
   }
 
-  private void ask(Connection holder, BitSet senders) {
-    attempt.fetchingFrom.add(holder);
+  private void ask(Connection holder, List<Messages.Tail> wanted) {
+    awaited.add(holder);
+    var nothing = new Messages.Fetched(new Messages.Parcel(workflow.id, List.of()), List.of());
     var unused =
         holder
             .link()
-            .ask(new Messages.Fetch(workflow.id, stage, attempt.task.shard(), senders))
-            .exceptionally(failure -> new Messages.Parcel(workflow.id, List.of()))
-            .thenAccept(
-                parcel -> workflow.post(new Fetched(attempt, holder, (Messages.Parcel) parcel)));
+            .ask(new Messages.Fetch(workflow.id, wanted))
+            .exceptionally(failure -> nothing)
+            .thenAccept(it -> workflow.post(new Answer(this, holder, (Messages.Fetched) it)));
   }
 }

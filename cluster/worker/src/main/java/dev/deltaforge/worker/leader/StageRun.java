@@ -1,5 +1,6 @@
 package dev.deltaforge.worker.leader;
 
+import dev.deltaforge.worker.task.Routes;
 import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.NoExecutorException;
 import dev.deltaforge.engine.task.Stage;
@@ -45,9 +46,10 @@ final class StageRun<R extends Serializable> {
   private static final int MOST_AT_ONCE = 3;
 
   /** A task gets a second attempt once it has taken this long, and twice as long as most. */
-  private static final Duration LEAST_BEFORE_HEDGE = Duration.ofMillis(500);
+  private static final Duration LEAST_BEFORE_HEDGE = Duration.ofMillis(200);
 
-  private static final Duration BEFORE_HEDGE_WITHOUT_MEDIAN = Duration.ofSeconds(10);
+  /** The same without a median, outside a run, or for a worker that lacks the shard's cache. */
+  private static final Duration BEFORE_LATE_HEDGE = Duration.ofSeconds(10);
   private static final Duration WITHOUT_ANY_WORKER = Duration.ofSeconds(15);
 
   /** A task that has no result yet. */
@@ -57,8 +59,8 @@ final class StageRun<R extends Serializable> {
     final List<Connection> failedOn = new ArrayList<>();
     int started;
 
-    /** Before this time, an attempt that was given up may still call a service. */
-    long notBeforeNanos = System.nanoTime();
+    /** Null, unless its owner is on probation. */
+    Try shadow;
 
     Pending(Task<?> task) {
       this.task = task;
@@ -72,8 +74,8 @@ final class StageRun<R extends Serializable> {
   private final Map<Integer, WorkerWorkflow.Winner> winnersByShard = new HashMap<>();
   private final List<Long> nanosOfWinners = new ArrayList<>();
 
-  /** Where each shard's pieces are pushed. It is fixed for the stage, once that has begun. */
-  private List<Connection> receivers;
+  /** Before this time, an attempt whose link was lost may still call a service. */
+  private long quietFromNanos = System.nanoTime();
 
   private long lastWithWorkersNanos = System.nanoTime();
   private String lastLoss = "A worker that holds blocks does not answer.";
@@ -87,11 +89,12 @@ final class StageRun<R extends Serializable> {
     stage.tasks().forEach(task -> pending.put(task.shard(), new Pending(task)));
   }
 
-  /** After a failure it still waits for the attempts that can be heard. */
+  /** After a failure it still waits for the attempts that can be heard, or may call a service. */
   boolean hasEnded() {
     return failure == null
         ? pending.isEmpty()
-        : tries.values().stream().noneMatch(it -> it.worker.answers() || isAlone());
+        : System.nanoTime() - quietFromNanos >= 0
+            && tries.values().stream().noneMatch(it -> isHeard(it.worker) || hasPermit(it));
   }
 
   /** Returns whether {@link #advance} has something to do that should not wait for a round. */
@@ -126,9 +129,9 @@ final class StageRun<R extends Serializable> {
     isUrgent = false;
     for (Try attempt : List.copyOf(tries.values())) {
       if (!isStopping
-          && !attempt.lacking.isEmpty()
-          && (isAlone() || attempt.worker.answers())
-          && !new Repair(workflow, stage.number(), attempt).advance()) {
+          && attempt.repair != null
+          && isHeard(attempt.worker)
+          && !attempt.repair.advance()) {
         abandon(LostBlockException.withWorker(lastLoss));
       }
     }
@@ -136,20 +139,14 @@ final class StageRun<R extends Serializable> {
       return;
     }
 
-    Map<Connection, List<Pending>> due = new LinkedHashMap<>();
+    Dispatch dispatch = new Dispatch(workflow, stage, this::hostOf);
     long slowNanos = slowNanos();
     for (Pending task : pending.values()) {
-      if (needsAttempt(task, slowNanos)) {
-        best(
-                task.task.shard(),
-                it -> task.tries.stream().noneMatch(other -> other.worker == it),
-                task.failedOn)
-            .ifPresent(worker -> due.computeIfAbsent(worker, first -> new ArrayList<>()).add(task));
-      }
+      workerDueFor(task, slowNanos).ifPresent(worker -> launch(task, worker, dispatch));
     }
-    due.forEach(this::launch);
+    dispatch.send();
 
-    if (tries.values().stream().anyMatch(it -> it.worker.answers() || isAlone())
+    if (tries.values().stream().anyMatch(it -> isHeard(it.worker))
         || pending.values().stream().anyMatch(this::mustWait)) {
       lastWithWorkersNanos = System.nanoTime();
     } else if (System.nanoTime() - lastWithWorkersNanos > WITHOUT_ANY_WORKER.toNanos()) {
@@ -164,16 +161,15 @@ final class StageRun<R extends Serializable> {
   void receive(Object event) {
     if (event instanceof Link.Question question) {
       answer(question, (Messages.Report) question.asked());
-    } else if (event instanceof Repair.Fetched fetched) {
-      Repair.deliver(fetched);
+    } else if (event instanceof Repair.Answer answer) {
+      answer.repair().deliver(answer.holder(), answer.fetched());
       isUrgent = true;
     } else if (event instanceof Connection.Closed closed) {
       lose(closed.connection());
     } else if (event instanceof Messages.Report report && tries.containsKey(report.attempt())) {
       Try attempt = tries.get(report.attempt());
       if (report instanceof Messages.Lacks lacks) {
-        attempt.lackingSinceNanos = System.nanoTime();
-        lacks.senders().stream().forEach(it -> attempt.lacking.put(it, new ArrayList<>()));
+        lacks.senders().stream().forEach(attempt.repairIn(workflow, stage)::add);
         isUrgent = true;
       } else if (report instanceof Messages.Done done) {
         win(attempt, done);
@@ -184,130 +180,122 @@ final class StageRun<R extends Serializable> {
     }
   }
 
-  /** A child is watched by its parent, which closes the link if it has to. */
-  private boolean isAlone() {
-    return workflow.crew.soleLeaderFrom().isEmpty();
+  private boolean isHeard(Connection worker) {
+    return workflow.isAlone() || worker.answers();
+  }
+
+  private boolean hasPermit(Try attempt) {
+    return attempt.task.hasExternalEffects()
+        && System.nanoTime() - attempt.permitNanos <= CallPermit.LIFE.toNanos();
   }
 
   private long slowNanos() {
     if (2 * nanosOfWinners.size() < stage.tasks().size()) {
-      return BEFORE_HEDGE_WITHOUT_MEDIAN.toNanos();
+      return BEFORE_LATE_HEDGE.toNanos();
     }
     // They have come in about the order of their times.
     return Math.max(
-        LEAST_BEFORE_HEDGE.toNanos(), 2 * nanosOfWinners.get(nanosOfWinners.size() / 2));
+        (workflow.shuffles(stage) ? LEAST_BEFORE_HEDGE : BEFORE_LATE_HEDGE).toNanos(),
+        2 * nanosOfWinners.get(nanosOfWinners.size() / 2));
   }
 
   private boolean mustWait(Pending task) {
     long now = System.nanoTime();
     return task.task.hasExternalEffects()
-        && (now - task.notBeforeNanos < 0 || now - workflow.crew.soleLeaderFrom().orElse(now) < 0);
+        && (now - quietFromNanos < 0 || now - workflow.crew.soleLeaderFrom().orElse(now) < 0);
   }
 
-  private boolean needsAttempt(Pending task, long slowNanos) {
+  /** Returns whether two attempts of a task may run at once. */
+  private boolean mayRace(Task<?> task) {
+    // A record may be what kills, and must not take two workers at once.
+    return !task.hasExternalEffects() && !(task.mapsRecords() && workflow.deaths.hasDeaths());
+  }
+
+  /** Returns the worker on which a task should get another attempt now, if it should. */
+  private Optional<Connection> workerDueFor(Pending task, long slowNanos) {
+    int shard = task.task.shard();
     if (task.task.hasExternalEffects()) {
       // Its permit lapses unless it is renewed, so only then is it of no more use.
       List.copyOf(task.tries).stream()
-          .filter(
-              it ->
-                  !isAlone()
-                      && !it.worker.answers()
-                      && System.nanoTime() - it.permitNanos > CallPermit.LIFE.toNanos())
+          .filter(it -> !isHeard(it.worker) && !hasPermit(it))
           .forEach(this::stop);
-      return task.tries.isEmpty() && !mustWait(task);
-    } else if (task.tries.isEmpty()) {
-      return true;
-    } else if (task.task.mapsRecords() && workflow.deaths.hasDeaths()) {
-      // A record may be what kills, and must not take two workers at once.
-      task.tries.stream().filter(it -> !isAlone()).forEach(it -> it.worker.closeIfLongSilent());
-      return false;
+    }
+    if (task.tries.isEmpty()) {
+      return mustWait(task) ? Optional.empty() : best(shard, any -> true, task.failedOn);
     }
 
-    boolean isSlow =
-        task.tries.size() == 1 && System.nanoTime() - task.tries.get(0).startNanos > slowNanos;
-    return isSlow
-        || (task.tries.size() < MOST_AT_ONCE
-            && task.tries.stream().noneMatch(it -> it.worker.answers()));
+    long age = task.tries.size() == 1 ? task.tries.get(0).ageNanos() : 0;
+    boolean isSilent = task.tries.stream().noneMatch(it -> isHeard(it.worker));
+    if (!isSilent && age <= slowNanos) {
+      return Optional.empty();
+    } else if (!mayRace(task.task) || task.tries.size() == MOST_AT_ONCE) {
+      task.tries.stream().filter(it -> isSilent).forEach(it -> it.worker.closeIfLongSilent());
+      return Optional.empty();
+    }
+    Predicate<Connection> isOther = it -> task.tries.stream().noneMatch(own -> own.worker == it);
+    return isSilent || age > BEFORE_LATE_HEDGE.toNanos()
+        ? best(shard, isOther, task.failedOn)
+        : workflow.crew.pair(shard).stream()
+            .filter(isOther.and(Connection::isFit).and(this::isHeard))
+            .findFirst();
   }
 
-  /** Prefers the worker that the shard is on. A first retry stays with its warm cache. */
+  private Optional<Connection> hostOf(int shard) {
+    return best(shard, any -> true, List.of());
+  }
+
+  /** The one place that chooses a worker. A first retry stays with its warm cache. */
   private Optional<Connection> best(
       int shard, Predicate<Connection> isEligible, List<Connection> failedOn) {
-    List<Connection> candidates = new ArrayList<>(workflow.crew.candidates(shard));
-    Optional.ofNullable(workflow.hosts.get(shard))
-        .filter(host -> !host.link().isClosed())
-        .ifPresent(host -> candidates.add(0, host));
-
-    Predicate<Connection> isUsable = isEligible.and(it -> isAlone() || it.answers());
-    return candidates.stream()
-        .filter(isUsable.and(it -> Collections.frequency(failedOn, it) < 2))
-        .findFirst()
-        .or(() -> candidates.stream().filter(isUsable).findFirst());
+    List<Connection> pair = workflow.crew.pair(shard);
+    Predicate<Connection> isUsable = isEligible.and(this::isHeard);
+    Predicate<Connection> isFresh = isUsable.and(it -> Collections.frequency(failedOn, it) < 2);
+    return first(pair, isFresh.and(Connection::isFit))
+        .or(() -> first(pair, isFresh.and(Connection::isFree)))
+        .or(() -> first(pair, isFresh))
+        .or(() -> workflow.crew.others(shard).filter(isFresh).findFirst())
+        .or(() -> first(pair, isUsable))
+        .or(() -> workflow.crew.others(shard).filter(isUsable).findFirst());
   }
 
-  private void launch(Connection worker, List<Pending> tasks) {
-    if (receivers == null || isAlone()) {
-      receivers =
-          IntStream.range(0, workflow.shards)
-              .mapToObj(shard -> best(shard, any -> true, List.of()).orElse(worker))
-              .toList();
-      receivers.forEach(workflow::use);
+  private static Optional<Connection> first(List<Connection> pair, Predicate<Connection> suits) {
+    for (Connection worker : pair) {
+      if (suits.test(worker)) {
+        return Optional.of(worker);
+      }
     }
-    Connection partner =
-        best(tasks.get(0).task.shard(), it -> it != worker, List.of()).orElse(null);
-    Stream.of(worker, partner).filter(Objects::nonNull).forEach(workflow::use);
-    // A piece for its own worker goes to the partner, so that each piece is in two places.
-    List<Connection> hosts = receivers;
-    IntFunction<Connection> secondPlace =
-        shard -> hosts.get(shard) == worker ? partner : hosts.get(shard);
-
-    List<Address> places =
-        IntStream.range(0, workflow.shards)
-            .mapToObj(secondPlace)
-            .map(it -> it == null ? null : it.address())
-            .toList();
-    List<Messages.Order> orders =
-        tasks.stream().map(task -> order(task, worker, secondPlace)).toList();
-    worker
-        .link()
-        .send(
-            new Messages.Launch(
-                workflow.id, workflow.work, stage.number(), orders, new Messages.Routes(places)));
+    return Optional.empty();
   }
 
-  private Messages.Order order(
-      Pending pendingTask, Connection worker, IntFunction<Connection> secondPlace) {
+  private void launch(Pending pendingTask, Connection worker, Dispatch dispatch) {
     Task<?> task = pendingTask.task;
     int number = workflow.nextAttempt();
     MapAttempts.Id mapping =
         task.mapsRecords()
             ? new MapAttempts.Id(idOf(task), workflow.id + number, worker.name())
             : null;
+    Connection partner = best(task.shard(), it -> it != worker, List.of()).orElse(null);
+    Try attempt =
+        new Try(number, task, worker, mapping, dispatch.routes(task.shard(), worker, partner));
+    boolean isRetry = pendingTask.started++ > 0;
     boolean isHedge = !pendingTask.tries.isEmpty();
-    workflow.count(
-        new TaskCounts(0, pendingTask.started > 0 && !isHedge ? 1 : 0, isHedge ? 1 : 0, 0));
-    Try attempt = new Try(number, task, worker, mapping, secondPlace);
+    workflow.count(new TaskCounts(0, isRetry && !isHedge ? 1 : 0, isHedge ? 1 : 0, 0));
     tries.put(number, attempt);
     pendingTask.tries.add(attempt);
+    dispatch.add(attempt, isRetry);
+    isUrgent |= attempt.repair != null;
 
-    BitSet senders = new BitSet();
-    boolean isExpected = true;
-    for (WorkerWorkflow.Winner winner : workflow.winners.values()) {
-      BitSet reached = winner.done().reached().get(stage.number());
-      if (reached != null && reached.get(task.shard())) {
-        senders.set(winner.done().attempt());
-        isExpected &=
-            winner.maker() == worker || winner.secondPlace().apply(task.shard()) == worker;
-      }
+    Connection owner = workflow.crew.pair(task.shard()).get(0);
+    if (owner != worker
+        && !isRetry
+        && owner.isFree()
+        && owner.answers()
+        && workflow.shuffles(stage)
+        && mayRace(task)) {
+      pendingTask.shadow =
+          new Try(workflow.nextAttempt(), task, owner, null, Routes.none(workflow.shards));
+      dispatch.add(pendingTask.shadow, /* isRetry= */ false);
     }
-    return new Messages.Order(
-        number,
-        pendingTask.started++ > 0,
-        task,
-        senders,
-        isExpected,
-        task.hasExternalEffects() && !isAlone(),
-        mapping == null ? null : workflow.deaths.receive(new MapAttempts.Begins(mapping)));
   }
 
   /** Is the same when the run starts again. */
@@ -322,7 +310,7 @@ final class StageRun<R extends Serializable> {
     Try attempt = tries.get(report.attempt());
     if (attempt != null && report instanceof Messages.Maps maps) {
       workflow.deaths.receive(new MapAttempts.Maps(attempt.mapping, maps.range()));
-    } else if (attempt != null) {
+    } else if (attempt != null && !isStopping) {
       attempt.permitNanos = System.nanoTime();
     }
     question.answer(() -> attempt != null && !isStopping);
@@ -331,12 +319,20 @@ final class StageRun<R extends Serializable> {
   private void win(Try attempt, Messages.Done done) {
     int shard = attempt.task.shard();
     end(attempt, /* succeeded= */ true);
-    List.copyOf(pending.get(shard).tries).forEach(this::stop);
+    Pending task = pending.get(shard);
+    for (Try loser : List.copyOf(task.tries)) {
+      if (loser.number < attempt.number) {
+        loser.expectWithin(workflow, 0);
+      }
+      stop(loser);
+    }
+    if (task.shadow != null) {
+      task.shadow.expectWithin(workflow, attempt.ageNanos() + LEAST_BEFORE_HEDGE.toNanos() / 4);
+    }
     pending.remove(shard);
 
-    winnersByShard.put(shard, new WorkerWorkflow.Winner(done, attempt.worker, attempt.secondPlace));
-    nanosOfWinners.add(System.nanoTime() - attempt.startNanos);
-    workflow.hosts.put(shard, attempt.worker);
+    winnersByShard.put(shard, new WorkerWorkflow.Winner(done, attempt.worker, attempt.routes));
+    nanosOfWinners.add(attempt.ageNanos());
     workflow.count(new TaskCounts(1, 0, 0, done.blocks()));
   }
 
@@ -388,9 +384,9 @@ final class StageRun<R extends Serializable> {
     }
     for (Try attempt : lost) {
       // Only the link may have broken, and the worker need not know yet.
-      if (!isAlone()) {
-        pending.get(attempt.task.shard()).notBeforeNanos =
-            attempt.permitNanos + CallPermit.LIFE.toNanos();
+      if (!workflow.isAlone() && hasPermit(attempt)) {
+        long lapse = attempt.permitNanos + CallPermit.LIFE.toNanos();
+        quietFromNanos = lapse - quietFromNanos > 0 ? lapse : quietFromNanos;
       }
       retryAfter(attempt, LostBlockException.withWorker(lastLoss));
     }

@@ -1,12 +1,9 @@
 package dev.deltaforge.worker.leader;
 
+import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.worker.task.MapAttempts;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.function.IntFunction;
+import dev.deltaforge.worker.task.Routes;
 
 /** The leader's record of an attempt that has not reported its end. For the workflow's thread. */
 final class Try {
@@ -15,33 +12,41 @@ final class Try {
   final Connection worker;
   final long startNanos = System.nanoTime();
 
-  /** Null, unless it maps records. */
+  /** Null, unless it maps records and may count. */
   final MapAttempts.Id mapping;
 
-  /** For each shard, the worker besides its own that it gives that shard's pieces, or null. */
-  final IntFunction<Connection> secondPlace;
-
-  /** The attempts whose pieces it waits for, each with the workers that were asked for it. */
-  final Map<Integer, List<Connection>> lacking = new HashMap<>();
-
-  /** The workers that owe an answer to such a question. */
-  final List<Connection> fetchingFrom = new ArrayList<>();
-
-  long lackingSinceNanos;
+  final Routes<Connection> routes;
 
   /** When its {@link dev.deltaforge.worker.task.CallPermit} was last renewed. */
   long permitNanos = startNanos;
+
+  /** Null, until it lacks a piece. */
+  Repair repair;
 
   Try(
       int number,
       Task<?> task,
       Connection worker,
       MapAttempts.Id mapping,
-      IntFunction<Connection> secondPlace) {
+      Routes<Connection> routes) {
     this.number = number;
     this.task = task;
     this.worker = worker;
     this.mapping = mapping;
-    this.secondPlace = secondPlace;
+    this.routes = routes;
+  }
+
+  Repair repairIn(WorkerWorkflow workflow, Stage<?> stage) {
+    repair = repair == null ? new Repair(workflow, stage.number(), this) : repair;
+    return repair;
+  }
+
+  /** Has its worker count as late if it takes longer in all. */
+  void expectWithin(WorkerWorkflow workflow, long nanos) {
+    worker.standing().expect(workflow.id, number, startNanos + nanos);
+  }
+
+  long ageNanos() {
+    return System.nanoTime() - startNanos;
   }
 }

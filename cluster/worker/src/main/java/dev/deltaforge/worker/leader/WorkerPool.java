@@ -4,111 +4,91 @@ import dev.deltaforge.worker.link.Address;
 import dev.deltaforge.worker.task.CallPermit;
 import dev.deltaforge.worker.task.MapAttempts;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/**
- * One leader's connections to a cluster's resident workers, and the shards that each should run.
- * Thread-safe.
- */
+/** One leader's connections to a cluster's workers. Thread-safe. */
 public final class WorkerPool implements AutoCloseable {
-  /** Without relays, each worker has a link to every other. */
-  private static final int MOST_SHARDS = 64;
-
   private static final Duration BETWEEN_DIALS = Duration.ofSeconds(1);
 
-  /** What a worker says of itself. */
-  public record Member(Address address, String zone, int threads, long scratchBytes) {}
+  private record Dialled(Connection connection, long nanos) {}
 
-  private static final class Seat {
-    final Address address;
-    Connection connection;
-    long dialledNanos;
-
-    Seat(Address address) {
-      this.address = address;
-    }
-  }
-
-  private final Supplier<List<Member>> members;
   private final byte[] secret;
-  private final Map<Address, Seat> seats = new HashMap<>();
+  private final long term;
+  private final Map<Address, Dialled> byAddress = new ConcurrentHashMap<>();
   private final MapAttempts deaths = new MapAttempts(this::isAlive);
+  private final long soleLeaderFrom;
+  private volatile boolean isClosed;
 
-  /** The last leader may renew a permit once more as it wakes, before it learns of its end. */
-  private final long soleLeaderFrom = System.nanoTime() + 2 * CallPermit.LIFE.toNanos();
+  /** Returns one for workers that earlier leaders may have used. */
+  public static WorkerPool ofTerm(long term, byte[] secret) {
+    // The last leader may renew a permit once more as it wakes, before it learns of its end.
+    return new WorkerPool(secret, term, CallPermit.LIFE.multipliedBy(2));
+  }
 
-  private boolean isClosed;
+  /** Returns one for workers that have had no other leader. */
+  public static WorkerPool ofNewWorkers(byte[] secret) {
+    return new WorkerPool(secret, 0, Duration.ZERO);
+  }
 
-  public WorkerPool(Supplier<List<Member>> members, byte[] secret) {
-    this.members = members;
+  private WorkerPool(byte[] secret, long term, Duration beforeCalls) {
     this.secret = secret;
+    this.term = term;
+    soleLeaderFrom = System.nanoTime() + beforeCalls.toNanos();
   }
 
-  /** Returns the workers in a fixed order, in which the zones take turns. */
-  List<Member> members() {
-    List<Member> listed = inOrder(members.get());
-    synchronized (this) {
-      Set<Address> gone = new HashSet<>(seats.keySet());
-      for (Member member : listed) {
-        gone.remove(member.address());
-        var unused = connectionOf(seats.computeIfAbsent(member.address(), Seat::new));
+  /** Returns the connection to a worker, which is made anew at times while it is closed. */
+  Connection to(Address worker) {
+    Dialled known = byAddress.get(worker);
+    return known != null && !isDue(known) ? known.connection : dial(worker);
+  }
+
+  /** Returns whether a worker has been heard on its connection, and still answers. */
+  boolean hears(Address worker) {
+    Connection connection = to(worker);
+    return connection.answers() && connection.link().framesHeard() > 0;
+  }
+
+  /** Probes the owners, and closes the connections to all but them and the listed workers. */
+  void tend(Pairs pairs, Collection<Member> listed) {
+    Set<Address> kept = new HashSet<>(pairs.owners());
+    kept.forEach(owner -> to(owner).closeIfLongSilent());
+    listed.forEach(member -> kept.add(member.address()));
+    for (Address gone : byAddress.keySet()) {
+      if (!kept.contains(gone)) {
+        byAddress.computeIfPresent(
+            gone,
+            (same, dialled) -> {
+              dialled.connection.close();
+              return null;
+            });
       }
-      gone.forEach(address -> seats.remove(address).connection.close());
     }
-    return listed;
   }
 
-  static List<Member> inOrder(List<Member> workers) {
-    Map<String, Integer> counts = new HashMap<>();
-    Map<Member, Integer> rankInZone = new HashMap<>();
-    workers.stream()
-        .sorted(Comparator.comparing(it -> it.address().toString()))
-        .forEach(it -> rankInZone.put(it, counts.merge(it.zone(), 1, Integer::sum)));
-    return workers.stream()
-        .sorted(Comparator.<Member, Integer>comparing(rankInZone::get).thenComparing(Member::zone))
-        .toList();
-  }
-
-  /** Returns how many shards a small run has: none without workers. */
-  static int shardsOn(List<Member> workers, int partitions) {
-    int threads = workers.stream().mapToInt(Member::threads).sum();
-    return Math.min(threads, Math.min(MOST_SHARDS, Math.max(1, partitions / 2)));
-  }
-
-  /** Returns a shard's workers: its owner, that owner's partner, and then the others. */
-  static List<Member> preferenceOf(int shard, int shards, List<Member> workers) {
-    long threads = workers.stream().mapToLong(Member::threads).sum();
-    int owner = 0;
-    for (long thread = shard * threads / shards; thread >= workers.get(owner).threads(); owner++) {
-      thread -= workers.get(owner).threads();
-    }
-
-    List<Member> order = new ArrayList<>(workers);
-    Collections.rotate(order, -owner);
-    if (owner % 2 == 1) {
-      order.add(1, order.remove(order.size() - 1));
-    }
-    return order;
-  }
-
-  Crew crewOf(List<Member> workers, int shards) {
+  Crew crewOf(Pairs pairs, List<Member> listed, int shards) {
+    // The owners' code is warm, so they come before the spare workers.
+    List<Address> spares =
+        listed.stream().map(Member::address).filter(it -> !pairs.owners().contains(it)).toList();
     return new Crew() {
       @Override
-      public List<Connection> candidates(int shard) {
-        List<Connection> all = connections(preferenceOf(shard, shards, workers));
-        all.sort(Comparator.comparing(Connection::isRetired));
-        return all;
+      public List<Connection> pair(int shard) {
+        List<Address> pair = pairs.of(pairs.shardAt(shard, shards));
+        return pair.size() == 1 ? List.of(to(pair.get(0))) : List.of(to(pair.get(0)), to(pair.get(1)));
+      }
+
+      @Override
+      public Stream<Connection> others(int shard) {
+        int own = pairs.shardAt(shard, shards);
+        return Stream.concat(from(own + 2, pairs.owners()), from(own, spares))
+            .map(WorkerPool.this::to);
       }
 
       @Override
@@ -126,14 +106,6 @@ public final class WorkerPool implements AutoCloseable {
     };
   }
 
-  synchronized List<Connection> connections(List<Member> workers) {
-    return workers.stream()
-        .map(it -> seats.get(it.address()))
-        .filter(Objects::nonNull)
-        .map(this::connectionOf)
-        .collect(Collectors.toCollection(ArrayList::new));
-  }
-
   MapAttempts deaths() {
     return deaths;
   }
@@ -141,31 +113,35 @@ public final class WorkerPool implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
-    seats.values().forEach(seat -> seat.connection.close());
+    byAddress.values().forEach(it -> it.connection.close());
   }
 
-  private Connection connectionOf(Seat seat) {
-    long now = System.nanoTime();
-    boolean isFirst = seat.connection == null;
-    if (!isFirst) {
-      seat.connection.closeIfLongSilent();
-    }
-    if (isFirst
-        || (seat.connection.link().isClosed()
-            && !isClosed
-            && now - seat.dialledNanos > BETWEEN_DIALS.toNanos())) {
-      seat.connection = new Connection(seat.address, secret, /* isDoubted= */ !isFirst);
-      seat.dialledNanos = now;
+  private static Stream<Address> from(int first, List<Address> ring) {
+    return IntStream.range(0, ring.size()).mapToObj(i -> ring.get((first + i) % ring.size()));
+  }
+
+  private boolean isDue(Dialled known) {
+    return known.connection.link().isClosed()
+        && !isClosed
+        && System.nanoTime() - known.nanos > BETWEEN_DIALS.toNanos();
+  }
+
+  private synchronized Connection dial(Address worker) {
+    Dialled known = byAddress.get(worker);
+    if (known == null || isDue(known)) {
+      var connection = new Connection(worker, secret, term, /* isDoubted= */ known != null);
+      known = new Dialled(connection, System.nanoTime());
+      byAddress.put(worker, known);
     }
     if (isClosed) {
-      seat.connection.close();
+      known.connection.close();
     }
-    return seat.connection;
+    return known.connection;
   }
 
-  private synchronized boolean isAlive(String connection) {
-    return seats.values().stream()
-        .map(seat -> seat.connection)
+  private boolean isAlive(String connection) {
+    return byAddress.values().stream()
+        .map(Dialled::connection)
         .anyMatch(it -> it.name().equals(connection) && !it.link().isClosed());
   }
 }

@@ -1,5 +1,6 @@
 package dev.deltaforge.worker.leader;
 
+import dev.deltaforge.worker.task.Routes;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.task.WorkflowStatus;
@@ -32,7 +33,7 @@ public final class WorkerWorkflow implements Workflow {
   private static final Object WAKE_UP = new Object();
 
   /** An attempt that counts, and the workers that should hold its pieces. */
-  record Winner(Messages.Done done, Connection maker, IntFunction<Connection> secondPlace) {}
+  record Winner(Messages.Done done, Connection maker, Routes<Connection> routes) {}
 
   final long id = ThreadLocalRandom.current().nextLong();
   final Crew crew;
@@ -43,13 +44,11 @@ public final class WorkerWorkflow implements Workflow {
   /** By attempt. */
   final Map<Integer, Winner> winners = new HashMap<>();
 
-  /** Where each shard's last task has finished. It stays there for the rest of the workflow. */
-  final Map<Integer, Connection> hosts = new HashMap<>();
-
   private final int slots;
   private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
   private final Set<Connection> used = new HashSet<>();
   private int attempts;
+  private boolean shuffles;
   private volatile TaskCounts counts = TaskCounts.NONE;
   private volatile int running;
   private volatile RuntimeException reasonToStop;
@@ -137,6 +136,22 @@ public final class WorkerWorkflow implements Workflow {
     if (used.add(worker)) {
       worker.listen(id, events::add);
     }
+  }
+
+  /** Returns what the attempts of a stage share. */
+  Messages.Work workFor(Stage<?> stage) {
+    // Work without a shuffle is compaction or the like, behind which no run should queue.
+    return isAlone() || shuffles(stage) ? work : work.inBackground();
+  }
+
+  boolean shuffles(Stage<?> stage) {
+    shuffles |= !stage.sendsTo().isEmpty();
+    return shuffles;
+  }
+
+  /** A child is watched by its parent, which closes the link if it has to. */
+  boolean isAlone() {
+    return crew.soleLeaderFrom().isEmpty();
   }
 
   void post(Object event) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.worker.link;
 
+import java.time.Duration;
 import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.store.io.Daemons;
 import java.io.EOFException;
@@ -99,6 +100,7 @@ public final class Link implements AutoCloseable {
   private final AtomicLong questions = new AtomicLong();
   private final Map<Long, CompletableFuture<Object>> unanswered = new ConcurrentHashMap<>();
   private volatile long framesHeard;
+  private volatile long progressNanos = System.nanoTime();
 
   private Link(Socket socket) {
     this.socket = socket;
@@ -154,6 +156,16 @@ public final class Link implements AutoCloseable {
     return queuedBytes.get();
   }
 
+  /** Returns whether something has waited so long, and no frame has been written meanwhile. */
+  public boolean hasWrittenNothingFor(Duration time) {
+    return unwritten.get() > 0 && System.nanoTime() - progressNanos > time.toNanos();
+  }
+
+  /** Returns whether the other end has yet to prove itself. */
+  boolean isUnproven() {
+    return !wire.isDone();
+  }
+
   public boolean isClosed() {
     return socket.isClosed();
   }
@@ -178,7 +190,9 @@ public final class Link implements AutoCloseable {
             : new Wire.Frame(tag, MessageCodec.encode(body));
     synchronized (this) {
       if (!writer.isShutdown()) {
-        unwritten.incrementAndGet();
+        if (unwritten.getAndIncrement() == 0) {
+          progressNanos = System.nanoTime();
+        }
         queuedBytes.addAndGet(frame.bytes().length);
         writer.execute(() -> writeNow(frame));
       }
@@ -189,6 +203,7 @@ public final class Link implements AutoCloseable {
     try {
       Wire open = wire.join();
       open.write(frame);
+      progressNanos = System.nanoTime();
       queuedBytes.addAndGet(-frame.bytes().length);
       if (unwritten.decrementAndGet() == 0) {
         open.flush();

@@ -17,6 +17,9 @@ public final class LinkListener implements AutoCloseable {
   private static final int BACKLOG = 1024;
   private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(1);
 
+  /** Each costs a thread, and anybody can open one. The oldest goes, so that a peer still gets in. */
+  static final int MOST_UNPROVEN = 128;
+
   private final ServerSocket socket;
   private final List<Link> accepted = new ArrayList<>();
 
@@ -56,6 +59,10 @@ public final class LinkListener implements AutoCloseable {
   private synchronized void keep(Link link) {
     accepted.removeIf(Link::isClosed);
     accepted.add(link);
+    List<Link> unproven = accepted.stream().filter(Link::isUnproven).toList();
+    if (unproven.size() > MOST_UNPROVEN) {
+      unproven.get(0).close();
+    }
     if (socket.isClosed()) {
       link.close();
     }

@@ -1,5 +1,10 @@
 package dev.deltaforge.worker.task;
 
+import dev.deltaforge.worker.task.Messages.Part;
+import dev.deltaforge.worker.task.Messages.Piece;
+import dev.deltaforge.worker.task.Messages.Tail;
+import java.util.Arrays;
+import java.util.Deque;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Stage;
@@ -19,18 +24,20 @@ import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /**
- * One workflow's blocks on this worker, made here or received. A <em>piece</em> is what one attempt
- * sent to one task. It is named by that attempt, so a late or repeated one does no harm.
- * Thread-safe.
+ * One workflow's blocks on this worker, made here or received. A piece is named by the attempt that
+ * made it, so a late or repeated one does no harm. Thread-safe.
  */
 final class Blocks implements AutoCloseable {
-  private record Destination(int stage, int shard) {}
-
-  private record Name(int attempt, Destination to) {}
+  static final int PARCEL_BYTES = 512 << 10;
 
   private final Supplier<Spool> newSpool;
   private final NavigableMap<Integer, Spool> spoolsByStage = new TreeMap<>();
-  private final Map<Name, List<ShuffleBlock>> pieces = new HashMap<>();
+  private final Map<Piece, List<ShuffleBlock>> pieces = new HashMap<>();
+
+  /** Pieces of which some blocks are still null. */
+  private final Map<Piece, List<ShuffleBlock>> arriving = new HashMap<>();
+
+  private long lastArrivalNanos = System.nanoTime();
   private int firstStage;
 
   Blocks(Supplier<Spool> newSpool) {
@@ -39,11 +46,16 @@ final class Blocks implements AutoCloseable {
 
   /** What one attempt sends. For that attempt's thread. */
   final class Output {
-    private final Map<Destination, List<ShuffleBlock>> sent = new HashMap<>();
+    private final int attempt;
+    private final Map<Piece, List<ShuffleBlock>> sent = new HashMap<>();
     private int count;
 
+    private Output(int attempt) {
+      this.attempt = attempt;
+    }
+
     void add(int stage, int shard, byte[] block) {
-      sent.computeIfAbsent(new Destination(stage, shard), first -> new ArrayList<>())
+      sent.computeIfAbsent(new Piece(attempt, stage, shard), first -> new ArrayList<>())
           .add(spoolOf(stage).add(block));
       count++;
     }
@@ -52,61 +64,96 @@ final class Blocks implements AutoCloseable {
       return count;
     }
 
+    Iterable<Piece> pieces() {
+      return sent.keySet();
+    }
+
     /** Returns, by stage, the shards that get any block. */
     Map<Integer, BitSet> reached() {
       Map<Integer, BitSet> shards = new HashMap<>();
-      sent.keySet()
-          .forEach(to -> shards.computeIfAbsent(to.stage, any -> new BitSet()).set(to.shard));
+      for (Piece piece : pieces()) {
+        shards.computeIfAbsent(piece.stage(), any -> new BitSet()).set(piece.shard());
+      }
       return shards;
     }
   }
 
-  Output newOutput() {
-    return new Output();
+  Output newOutput(int attempt) {
+    return new Output(attempt);
   }
 
   /** Takes the output of an attempt that has finished. */
-  synchronized void keep(int attempt, Output output) {
-    output.sent.forEach((to, blocks) -> pieces.put(new Name(attempt, to), blocks));
+  synchronized void keep(Output output) {
+    pieces.putAll(output.sent);
     notifyAll();
   }
 
-  /** Takes a copy, unless its stage is over or there is no room. The leader sees to what lacks. */
-  synchronized void receive(Messages.Piece piece) {
-    var name = new Name(piece.attempt(), new Destination(piece.stage(), piece.shard()));
-    if (piece.stage() >= firstStage && !pieces.containsKey(name)) {
-      try {
-        pieces.put(name, piece.blocks().stream().map(spoolOf(piece.stage())::add).toList());
-        notifyAll();
-      } catch (DeltaForgeException e) {
-        LoggerFactory.getLogger(Blocks.class).warn(e.getMessage());
+  /** Takes copies, unless their stage is over or there is no room. The leader sees to what lacks. */
+  synchronized void receive(List<Part> parts) {
+    try {
+      for (Part part : parts) {
+        if (part.piece().stage() >= firstStage && !pieces.containsKey(part.piece())) {
+          receive(part);
+        }
+      }
+    } catch (DeltaForgeException e) {
+      LoggerFactory.getLogger(Blocks.class).warn(e.getMessage());
+    }
+    lastArrivalNanos = System.nanoTime();
+    notifyAll();
+  }
+
+  private void receive(Part part) {
+    List<ShuffleBlock> blocks =
+        arriving.computeIfAbsent(
+            part.piece(), first -> Arrays.asList(new ShuffleBlock[part.total()]));
+    for (int i = 0; i < part.blocks().size(); i++) {
+      if (blocks.get(part.first() + i) == null) {
+        blocks.set(part.first() + i, spoolOf(part.piece().stage()).add(part.blocks().get(i)));
       }
     }
-  }
-
-  /** Returns a piece to send, if it is here. */
-  Optional<Messages.Piece> copy(int attempt, int stage, int shard) {
-    List<ShuffleBlock> blocks;
-    synchronized (this) {
-      blocks = pieces.get(new Name(attempt, new Destination(stage, shard)));
+    if (!blocks.contains(null)) {
+      pieces.put(part.piece(), arriving.remove(part.piece()));
     }
-    return Optional.ofNullable(blocks)
-        .map(
-            it ->
-                new Messages.Piece(
-                    attempt, stage, shard, it.stream().map(Blocks::bytesOf).toList()));
   }
 
-  /** Waits a while for these attempts' pieces for a task, and returns the attempts that lack. */
+  /** Takes a parcel's worth from the front of {@code rest}. It skips pieces that are not here. */
+  List<Part> pack(Deque<Tail> rest) {
+    List<Part> parts = new ArrayList<>();
+    for (long bytes = 0; bytes < PARCEL_BYTES && !rest.isEmpty(); ) {
+      Tail tail = rest.remove();
+      List<ShuffleBlock> blocks = find(tail.piece());
+      List<byte[]> copies = new ArrayList<>();
+      int next = tail.first();
+      for (; next < blocks.size() && bytes < PARCEL_BYTES; next++) {
+        copies.add(bytesOf(blocks.get(next)));
+        bytes += blocks.get(next).size();
+      }
+
+      if (!copies.isEmpty()) {
+        parts.add(new Part(tail.piece(), tail.first(), blocks.size(), copies));
+      }
+      if (next < blocks.size()) {
+        rest.addFirst(new Tail(tail.piece(), next));
+      }
+    }
+    return parts;
+  }
+
+  /**
+   * Waits for these attempts' pieces for a task, until nothing has arrived for so long. Returns the
+   * attempts that lack.
+   */
   synchronized BitSet await(int stage, int shard, BitSet attempts, Duration patience)
       throws InterruptedException {
-    long deadline = System.nanoTime() + patience.toNanos();
+    long start = System.nanoTime();
     BitSet lacking = (BitSet) attempts.clone();
     while (true) {
-      for (int attempt : lacking.stream().toArray()) {
-        lacking.set(attempt, !pieces.containsKey(new Name(attempt, new Destination(stage, shard))));
+      for (int at = lacking.nextSetBit(0); at >= 0; at = lacking.nextSetBit(at + 1)) {
+        lacking.set(at, !pieces.containsKey(new Piece(at, stage, shard)));
       }
-      long left = deadline - System.nanoTime();
+      long now = System.nanoTime();
+      long left = patience.toNanos() - Math.min(now - start, now - lastArrivalNanos);
       if (lacking.isEmpty() || left <= 0 || stage < firstStage) {
         return lacking;
       }
@@ -118,14 +165,14 @@ final class Blocks implements AutoCloseable {
   synchronized List<ShuffleBlock> of(int stage, int shard, BitSet attempts) {
     checkOpen(stage);
     List<ShuffleBlock> inbox = new ArrayList<>();
-    attempts.stream()
-        .forEach(it -> inbox.addAll(pieces.get(new Name(it, new Destination(stage, shard)))));
+    attempts.stream().forEach(it -> inbox.addAll(pieces.get(new Piece(it, stage, shard))));
     return inbox;
   }
 
   synchronized void dropBefore(int stage) {
     firstStage = Math.max(firstStage, stage);
-    pieces.keySet().removeIf(name -> name.to.stage < stage);
+    pieces.keySet().removeIf(piece -> piece.stage() < stage);
+    arriving.keySet().removeIf(piece -> piece.stage() < stage);
     spoolsByStage.headMap(stage).values().forEach(Spool::close);
     spoolsByStage.headMap(stage).clear();
     notifyAll();
@@ -140,6 +187,10 @@ final class Blocks implements AutoCloseable {
     if (stage < firstStage) {
       throw new CancellationException("The workflow has gone on without this attempt.");
     }
+  }
+
+  private synchronized List<ShuffleBlock> find(Piece piece) {
+    return pieces.getOrDefault(piece, List.of());
   }
 
   private synchronized Spool spoolOf(int stage) {

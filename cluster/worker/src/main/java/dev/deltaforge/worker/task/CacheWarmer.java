@@ -54,12 +54,12 @@ public final class CacheWarmer implements AutoCloseable {
   }
 
   /** Replaces the list of files to fetch. */
-  public void want(FileList files) {
+  public void want(FileList all) {
     int list = newestList.incrementAndGet();
-    long cacheBytes = store.get().cacheBytes();
-    List<FileToCache> standby = files.standbyWithin(cacheBytes);
+    FileList files = all.within(store.get().cacheBytes());
+    List<FileToCache> standby = files.standby();
     fetched.retainAll(Stream.concat(files.own().stream(), standby.stream()).collect(toSet()));
-    Queue<FileToCache> own = new ConcurrentLinkedQueue<>(files.ownWithin(cacheBytes));
+    Queue<FileToCache> own = new ConcurrentLinkedQueue<>(files.own());
     for (int i = 0; i < FILES_AT_ONCE; i++) {
       threads.execute(() -> fetchAll(own, list, 0));
     }
@@ -109,7 +109,7 @@ public final class CacheWarmer implements AutoCloseable {
 
   private void readThrough(CachedFiles cache, FileToCache file, int pauseFactor)
       throws InterruptedException {
-    byte[] step = new byte[STEP_BYTES];
+    byte[] step = new byte[(int) Math.min(STEP_BYTES, file.length())];
     try (OpenFile open = cache.open(file.path())) {
       for (long at = 0; at < file.length(); at += STEP_BYTES) {
         while (runningTasks.get() > 0 || System.nanoTime() - lastTaskEndNanos < QUIET.toNanos()) {

@@ -1,5 +1,11 @@
 package dev.deltaforge.worker.task;
 
+import dev.deltaforge.worker.task.Messages.Delivery;
+import dev.deltaforge.worker.task.Messages.Piece;
+import dev.deltaforge.worker.task.Messages.Tail;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.locks.LockSupport;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.worker.link.Address;
@@ -22,8 +28,14 @@ import java.util.function.Supplier;
  * the maker keeps each piece, and the leader repairs what does not arrive. Thread-safe.
  */
 final class Exchange implements AutoCloseable {
+  /** Pushes are under way when a stage begins. One that takes longer has probably gone astray. */
+  static final Duration FOR_A_PUSH = Duration.ofMillis(300);
+
   /** A frozen peer must not fill this process's heap. */
-  private static final long MOST_QUEUED_BYTES = Heap.MAX_BYTES / 32;
+  private static final long MOST_QUEUED_BYTES = 2 * Blocks.PARCEL_BYTES;
+
+  private static final Duration FOR_A_FULL_LINK = Duration.ofMillis(500);
+  private static final Duration POLL = Duration.ofMillis(2);
 
   /** Pieces may come before a workflow's first order, or after its end. */
   private static final Duration UNCLAIMED_FOR = Duration.ofMinutes(1);
@@ -60,45 +72,74 @@ final class Exchange implements AutoCloseable {
   }
 
   void receive(Messages.Parcel parcel) {
-    parcel.pieces().forEach(blocksOf(parcel.channel())::receive);
+    blocksOf(parcel.channel()).receive(parcel.parts());
   }
 
-  /** Returns those of the pieces that are here. */
-  Messages.Parcel fetch(Messages.Fetch fetch) {
-    Blocks blocks = blocksOf(fetch.channel());
-    return new Messages.Parcel(
-        fetch.channel(),
-        fetch.senders().stream()
-            .mapToObj(attempt -> blocks.copy(attempt, fetch.stage(), fetch.shard()))
-            .flatMap(Optional::stream)
-            .toList());
+  Messages.Fetched fetch(Messages.Fetch fetch) {
+    Deque<Tail> rest = new ArrayDeque<>(fetch.wanted());
+    var parcel = new Messages.Parcel(fetch.channel(), blocksOf(fetch.channel()).pack(rest));
+    return new Messages.Fetched(parcel, List.copyOf(rest));
   }
 
-  /** Sends an attempt's pieces to their second places, in one parcel for each peer. */
-  void push(long workflow, int attempt, Map<Integer, BitSet> reached, Messages.Routes routes) {
+  /** Sends an attempt's pieces to their second places. */
+  void push(long workflow, Iterable<Piece> pieces, Routes<Address> routes) {
+    Map<Address, Deque<Tail>> byPeer = new HashMap<>();
+    for (Piece piece : pieces) {
+      Address to = routes.placeOf(piece.shard());
+      if (to != null) {
+        byPeer.computeIfAbsent(to, first -> new ArrayDeque<>()).add(new Tail(piece, 0));
+      }
+    }
+    send(workflow, byPeer);
+  }
+
+  /** Passes on what is here, and then what still comes. */
+  void forward(Messages.Forward order) throws InterruptedException {
+    List<Delivery> late = forward(order, order.deliveries(), Duration.ZERO);
+    for (long start = System.nanoTime();
+        !late.isEmpty() && System.nanoTime() - start < FOR_A_PUSH.toNanos(); ) {
+      late = forward(order, late, POLL);
+    }
+  }
+
+  private List<Delivery> forward(Messages.Forward order, List<Delivery> due, Duration patience)
+      throws InterruptedException {
+    Blocks blocks = blocksOf(order.channel());
+    Map<Address, Deque<Tail>> byPeer = new HashMap<>();
+    List<Delivery> late = new ArrayList<>();
+    for (Delivery each : due) {
+      BitSet lacking = blocks.await(order.stage(), each.shard(), each.senders(), patience);
+      Deque<Tail> tails = byPeer.computeIfAbsent(each.to(), first -> new ArrayDeque<>());
+      each.senders().stream()
+          .filter(sender -> !lacking.get(sender))
+          .forEach(it -> tails.add(new Tail(new Piece(it, order.stage(), each.shard()), 0)));
+      if (!lacking.isEmpty()) {
+        late.add(new Delivery(each.shard(), lacking, each.to()));
+      }
+    }
+    send(order.channel(), byPeer);
+    return late;
+  }
+
+  /** Serves the peers in turn, as fast as each takes parcels, and gives up on one that takes none. */
+  private void send(long workflow, Map<Address, Deque<Tail>> byPeer) {
     Blocks blocks = blocksOf(workflow);
-    Map<Address, List<Messages.Piece>> parcels = new HashMap<>();
-    reached.forEach(
-        (stage, shards) ->
-            shards.stream()
-                .forEach(
-                    shard -> {
-                      Address to = routes.secondPlaceOf(shard);
-                      if (to != null) {
-                        blocks
-                            .copy(attempt, stage, shard)
-                            .ifPresent(
-                                parcels.computeIfAbsent(to, first -> new ArrayList<>())::add);
-                      }
-                    }));
-
-    parcels.forEach(
-        (to, pieces) -> {
-          Link peer = linkTo(to);
-          if (peer.queuedBytes() < MOST_QUEUED_BYTES) {
-            peer.send(new Messages.Parcel(workflow, pieces));
-          }
-        });
+    while (!byPeer.isEmpty()) {
+      boolean hasSent = false;
+      for (Map.Entry<Address, Deque<Tail>> peer : byPeer.entrySet()) {
+        Link link = linkTo(peer.getKey());
+        if (link.queuedBytes() < MOST_QUEUED_BYTES && !peer.getValue().isEmpty()) {
+          link.send(new Messages.Parcel(workflow, blocks.pack(peer.getValue())));
+          hasSent = true;
+        } else if (link.hasWrittenNothingFor(FOR_A_FULL_LINK)) {
+          peer.getValue().clear();
+        }
+      }
+      byPeer.values().removeIf(Deque::isEmpty);
+      if (!hasSent && !byPeer.isEmpty()) {
+        LockSupport.parkNanos(POLL.toNanos());
+      }
+    }
   }
 
   @Override
@@ -123,7 +164,9 @@ final class Exchange implements AutoCloseable {
   }
 
   private synchronized Link linkTo(Address peer) {
-    peers.values().removeIf(Link::isClosed);
+    if (peers.containsKey(peer) && peers.get(peer).isClosed()) {
+      peers.values().removeIf(Link::isClosed);
+    }
     return peers.computeIfAbsent(peer, any -> Link.dial(peer.host(), peer.port(), secret, DEAF));
   }
 }

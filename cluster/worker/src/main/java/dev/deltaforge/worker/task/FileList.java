@@ -10,8 +10,7 @@ import java.util.stream.Stream;
  * One worker's files.
  *
  * @param own those of the shards that it runs
- * @param standby those of shards that it may have to take over. Kept input is left out, as it is
- *     large and seldom probed
+ * @param standby those of its partners' shards
  */
 public record FileList(List<FileToCache> own, List<FileToCache> standby) implements Serializable {
   public static final FileList NONE = new FileList(List.of(), List.of());
@@ -25,24 +24,29 @@ public record FileList(List<FileToCache> own, List<FileToCache> standby) impleme
     return own.isEmpty() && standby.isEmpty();
   }
 
-  /** Returns as many of the first own files as a cache of this size has room for. */
-  public List<FileToCache> ownWithin(long cacheBytes) {
-    long room =
-        cacheBytes - standbyWithin(cacheBytes).stream().mapToLong(FileToCache::length).sum();
-    int count = 0;
-    while (count < own.size() && own.get(count).length() <= room) {
-      room -= own.get(count++).length();
+  /**
+   * Returns what a cache of this size should fetch. Derived state comes first, since a run probes
+   * that most, and of each kind the worker's own files. A quarter is left for what runs write.
+   */
+  public FileList within(long cacheBytes) {
+    FileList chosen = empty();
+    long room = cacheBytes - cacheBytes / 4;
+    for (boolean isDerived : List.of(true, false)) {
+      room = take(own, isDerived, room, chosen.own);
+      room = take(standby, isDerived, room, chosen.standby);
     }
-    return own.subList(0, count);
+    return chosen;
   }
 
-  /** Returns the standby files, or none if they might push other derived files out of the cache. */
-  public List<FileToCache> standbyWithin(long cacheBytes) {
-    long bytes =
-        Stream.concat(own.stream(), standby.stream())
-            .filter(file -> Folders.isDerived(file.path()))
-            .mapToLong(FileToCache::length)
-            .sum();
-    return bytes <= cacheBytes / 2 ? standby : List.of();
+  private static long take(
+      List<FileToCache> files, boolean isDerived, long room, List<FileToCache> into) {
+    long left = room;
+    for (FileToCache file : files) {
+      if (Folders.isDerived(file.path()) == isDerived && file.length() <= left) {
+        into.add(file);
+        left -= file.length();
+      }
+    }
+    return left;
   }
 }

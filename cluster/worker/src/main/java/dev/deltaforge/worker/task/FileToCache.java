@@ -18,11 +18,8 @@ import java.util.stream.IntStream;
  */
 public record FileToCache(String path, long length, int firstPartition, int lastPartition)
     implements Serializable {
-  /** A smaller segment or blob file costs a cold task only a few reads. */
-  private static final long LEAST_BYTES = 256 << 10;
-
   /**
-   * Returns the files of the state that are worth fetching ahead, the most urgent first. A changed
+   * Returns the files of the state, the most urgent first. A changed
    * record costs one read of kept input, but many lookups in derived state. And the smaller a file
    * is, the fewer bytes it takes to spare a task its misses there.
    */
@@ -30,11 +27,9 @@ public record FileToCache(String path, long length, int firstPartition, int last
     Map<String, FileToCache> byPath = new HashMap<>();
     state.sets().values().stream()
         .flatMap(List::stream)
-        .filter(segment -> segment.bytes() >= LEAST_BYTES)
         .forEach(segment -> byPath.merge(segment.file(), of(segment), FileToCache::span));
     state.blobs().values().stream()
         .flatMap(List::stream)
-        .filter(blobs -> blobs.bytes() >= LEAST_BYTES)
         .forEach(blobs -> byPath.merge(blobs.file(), of(blobs), FileToCache::span));
     return byPath.values().stream()
         .sorted(

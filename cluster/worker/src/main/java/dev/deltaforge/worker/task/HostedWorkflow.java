@@ -1,5 +1,6 @@
 package dev.deltaforge.worker.task;
 
+import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.local.LaneContext;
 import dev.deltaforge.engine.local.TaskHost;
@@ -23,9 +24,6 @@ import java.util.concurrent.TimeUnit;
 
 /** One workflow's attempts on this worker. Each reports exactly once. Thread-safe. */
 final class HostedWorkflow {
-  /** Pushes are under way when a stage begins. One that takes longer has probably gone astray. */
-  private static final Duration FOR_A_PUSH = Duration.ofMillis(300);
-
   private static final Duration POLL = Duration.ofMillis(50);
 
   private final long id;
@@ -52,7 +50,7 @@ final class HostedWorkflow {
   void launch(Messages.Launch launch) {
     blocks.dropBefore(launch.stage());
     for (Messages.Order order : launch.orders()) {
-      Attempt attempt = new Attempt(launch.stage(), order, launch.routes());
+      Attempt attempt = new Attempt(launch.stage(), order);
       running.put(order.attempt(), attempt);
       lane.threads().execute(attempt::run);
     }
@@ -69,15 +67,13 @@ final class HostedWorkflow {
   private final class Attempt extends LaneContext {
     private final int stage;
     private final Messages.Order order;
-    private final Messages.Routes routes;
     private volatile boolean isStopped;
     private volatile CallPermit permit;
     private List<ShuffleBlock> inbox;
     private Blocks.Output output;
 
-    Attempt(int stage, Messages.Order order, Messages.Routes routes) {
+    Attempt(int stage, Messages.Order order) {
       super(lane);
-      this.routes = routes;
       this.stage = stage;
       this.order = order;
     }
@@ -92,6 +88,7 @@ final class HostedWorkflow {
           await(asked.renew());
           permit = asked;
         }
+        inject(FaultInjection.Moment.BEFORE_WORK);
         Serializable result =
             MapReporter.run(
                 order.instructions(),
@@ -100,9 +97,10 @@ final class HostedWorkflow {
                     new TaskSupervisor(
                         work.recordBudget(), this::checkWanted, reporter, this::giveUp),
                 this::runAfresh);
+        inject(FaultInjection.Moment.AFTER_WORK);
         checkWanted();
-        blocks.keep(order.attempt(), output);
-        exchange.push(id, order.attempt(), output.reached(), routes);
+        blocks.keep(output);
+        exchange.push(id, output.pieces(), order.routes());
         leader.send(
             new Messages.Done(id, order.attempt(), result, output.count(), output.reached()));
         running.remove(order.attempt());
@@ -116,8 +114,15 @@ final class HostedWorkflow {
         // A failure taints the other tasks' classes. To repeat them gains nothing.
         throw new CancellationException("Another task has failed.");
       }
-      output = blocks.newOutput();
+      output = blocks.newOutput(order.attempt());
       return order.task().run(this);
+    }
+
+    /** Spares retries, since a task has only three. */
+    private void inject(FaultInjection.Moment moment) {
+      if (!order.isRetry()) {
+        work.faults().inject(moment, id + order.attempt(), /* isFirst= */ true, this::checkWanted);
+      }
     }
 
     private void giveUp(RuntimeException reason) {
@@ -145,9 +150,8 @@ final class HostedWorkflow {
 
     private List<ShuffleBlock> awaitInbox() throws InterruptedException {
       int shard = order.task().shard();
-      BitSet lacking =
-          blocks.await(
-              stage, shard, order.senders(), order.isExpected() ? FOR_A_PUSH : Duration.ZERO);
+      checkWanted();
+      BitSet lacking = blocks.await(stage, shard, order.senders(), Exchange.FOR_A_PUSH);
       if (!lacking.isEmpty()) {
         leader.send(new Messages.Lacks(id, order.attempt(), lacking));
       }

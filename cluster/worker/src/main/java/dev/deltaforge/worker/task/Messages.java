@@ -1,5 +1,6 @@
 package dev.deltaforge.worker.task;
 
+import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.worker.link.Address;
@@ -25,46 +26,71 @@ public final class Messages {
    * @param route the leader's {@linkplain dev.deltaforge.store.io.Storage#route way to the storage}
    */
   public record Work(
-      JobName job, boolean isCached, boolean isBackground, Duration recordBudget, String route)
-      implements Serializable {}
+      JobName job,
+      boolean isCached,
+      boolean isBackground,
+      Duration recordBudget,
+      FaultInjection faults,
+      String route)
+      implements Serializable {
+    public Work inBackground() {
+      return new Work(job, isCached, true, recordBudget, faults, route);
+    }
+  }
+
+  /** A leader's first message. A worker serves only the highest term among its open links. */
+  public record Leads(long term) implements Serializable {}
 
   /**
    * One attempt of a task.
    *
    * @param senders the attempts whose blocks it must get. It takes those of no other
-   * @param isExpected whether those blocks should be on their way
    * @param needsPermit whether it may run only under a {@link CallPermit}
-   * @param instructions null, unless it maps records
+   * @param instructions null, unless it maps records and may count
+   * @param routes where to push what it sends
    */
   public record Order(
       int attempt,
       boolean isRetry,
       Task<?> task,
       BitSet senders,
-      boolean isExpected,
       boolean needsPermit,
-      MapAttempts.Instructions instructions)
+      MapAttempts.Instructions instructions,
+      Routes<Address> routes)
       implements Serializable {}
 
   /** Starts attempts, and drops the blocks that were sent to earlier stages. */
-  public record Launch(long channel, Work work, int stage, List<Order> orders, Routes routes)
+  public record Launch(long channel, Work work, int stage, List<Order> orders)
       implements Addressed {}
 
-  /** For each shard, the worker to push its pieces to, or null. */
-  public record Routes(List<Address> secondPlaces) implements Serializable {
-    Address secondPlaceOf(int shard) {
-      return secondPlaces.get(shard);
+  /** Names a <em>piece</em>: all the blocks that one attempt sent to one task. */
+  public record Piece(int attempt, int stage, int shard) implements Serializable {}
+
+  /** A piece's blocks from the one with this index on. */
+  public record Tail(Piece piece, int first) implements Serializable {}
+
+  /** Consecutive blocks of a piece that has {@code total} in all. */
+  public record Part(Piece piece, int first, int total, List<byte[]> blocks)
+      implements Serializable {
+    public boolean isLast() {
+      return first + blocks.size() == total;
     }
   }
 
-  /** All the blocks that one attempt sent to one task. */
-  public record Piece(int attempt, int stage, int shard, List<byte[]> blocks)
-      implements Serializable {}
+  /** Has a bounded size, however large its pieces are. */
+  public record Parcel(long channel, List<Part> parts) implements Addressed {}
 
-  public record Parcel(long channel, List<Piece> pieces) implements Addressed {}
+  /** The pieces that these attempts sent to a shard, and the worker that needs them. */
+  public record Delivery(int shard, BitSet senders, Address to) implements Serializable {}
 
-  /** Asks for the pieces that these attempts sent to a task. The answer is a {@link Parcel}. */
-  public record Fetch(long channel, int stage, int shard, BitSet senders) implements Addressed {}
+  /** Has a worker pass on pieces that were pushed to it. */
+  public record Forward(long channel, int stage, List<Delivery> deliveries) implements Addressed {}
+
+  /** Is a question, which is answered with a {@link Fetched}. */
+  public record Fetch(long channel, List<Tail> wanted) implements Addressed {}
+
+  /** {@code rest} did not fit. What is in neither is not there. */
+  public record Fetched(Parcel parcel, List<Tail> rest) implements Serializable {}
 
   /** Has attempts end soon. Each still reports. */
   public record Stop(long channel, BitSet attempts) implements Addressed {}

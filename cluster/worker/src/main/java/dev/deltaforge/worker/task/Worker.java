@@ -1,5 +1,9 @@
 package dev.deltaforge.worker.task;
 
+import dev.deltaforge.store.cache.CachedFiles;
+import dev.deltaforge.errors.DeltaForgeException;
+import java.util.Collections;
+import org.slf4j.LoggerFactory;
 import dev.deltaforge.engine.local.TaskHost;
 import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Storage;
@@ -25,7 +29,8 @@ public final class Worker implements AutoCloseable {
   private final Exchange exchange;
   private final CacheWarmer warmer;
   private final ExecutorService fetches = Daemons.pool("fetch", 2);
-  private final Set<Link> leaders = ConcurrentHashMap.newKeySet();
+  private final ExecutorService forwards = Daemons.pool("forward", 2);
+  private final Map<Link, Long> termsOfLeaders = new ConcurrentHashMap<>();
   private final AtomicInteger openWorkflows = new AtomicInteger();
   private volatile Messages.Retires retires;
 
@@ -50,7 +55,7 @@ public final class Worker implements AutoCloseable {
   /** Asks its leaders to replace it. */
   public void retire(String reason) {
     retires = new Messages.Retires(reason);
-    leaders.forEach(link -> link.send(retires));
+    termsOfLeaders.keySet().forEach(link -> link.send(retires));
   }
 
   public boolean isIdle() {
@@ -63,6 +68,32 @@ public final class Worker implements AutoCloseable {
     exchange.close();
     warmer.close();
     fetches.shutdown();
+    forwards.shutdownNow();
+  }
+
+  /** A leader that has been replaced need not know that, and must keep no thread and no permit. */
+  private synchronized void follow(Link leader, long term) {
+    termsOfLeaders.put(leader, term);
+    long highest = Collections.max(termsOfLeaders.values());
+    termsOfLeaders.forEach(
+        (link, its) -> {
+          if (its < highest) {
+            link.close();
+          }
+        });
+    if (retires != null) {
+      leader.send(retires);
+    }
+  }
+
+  private void forward(Messages.Forward order) {
+    try {
+      exchange.forward(order);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (DeltaForgeException e) {
+      LoggerFactory.getLogger(Worker.class).debug("The leader sees to what lacks.", e);
+    }
   }
 
   /** What one link has begun. Confined to that link's reading thread. */
@@ -71,14 +102,17 @@ public final class Worker implements AutoCloseable {
 
     @Override
     public void receive(Link from, Object message) {
-      if (message instanceof Messages.Parcel parcel) {
-        exchange.receive(parcel);
+      if (from.isClosed()) {
         return;
-      } else if (leaders.add(from) && retires != null) {
-        from.send(retires);
       }
 
-      if (message instanceof Messages.Launch launch) {
+      if (message instanceof Messages.Parcel parcel) {
+        exchange.receive(parcel);
+      } else if (message instanceof Messages.Leads leads) {
+        follow(from, leads.term());
+      } else if (message instanceof Messages.Forward order) {
+        forwards.execute(() -> forward(order));
+      } else if (message instanceof Messages.Launch launch) {
         workflows.computeIfAbsent(launch.channel(), id -> begin(launch, from)).launch(launch);
       } else if (message instanceof Messages.Stop stop) {
         Optional.ofNullable(workflows.get(stop.channel()))
@@ -96,13 +130,16 @@ public final class Worker implements AutoCloseable {
 
     @Override
     public void closed(Link link) {
-      leaders.remove(link);
+      termsOfLeaders.remove(link);
       List.copyOf(workflows.keySet()).forEach(this::end);
     }
 
     private HostedWorkflow begin(Messages.Launch launch, Link leader) {
       openWorkflows.incrementAndGet();
       warmer.taskStarted();
+      if (host.cachedFiles() instanceof CachedFiles cache) {
+        fetches.execute(cache::shrinkIfDiskIsFull);
+      }
       return new HostedWorkflow(launch.channel(), launch.work(), host, storage, exchange, leader);
     }
 

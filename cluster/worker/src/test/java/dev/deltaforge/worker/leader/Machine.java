@@ -48,8 +48,8 @@ final class Machine implements AutoCloseable {
     return storage;
   }
 
-  WorkerPool.Member member() {
-    return new WorkerPool.Member(new Address(HOST, proxy.getLocalPort()), "", 1, Long.MAX_VALUE);
+  Member member() {
+    return new Member(new Address(HOST, proxy.getLocalPort()), "", 1, Long.MAX_VALUE);
   }
 
   /** It loses all its blocks, and is then there again. */

@@ -1,5 +1,9 @@
 package dev.deltaforge.worker.leader;
 
+import dev.deltaforge.engine.task.FaultInjection;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import dev.deltaforge.errors.DeltaForgeException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,22 +43,25 @@ import org.junit.jupiter.api.io.TempDir;
 /** Four workers on real links. No two attempts send the same, so any mix of them shows in a sum. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class WorkerWorkflowTest {
-  private static final int SHARDS = 4;
   private static final Messages.Work WORK =
       new Messages.Work(
           new JobName("", "job", "", null, null, List.of(), List.of(), List.of()),
           true,
           false,
           Duration.ofSeconds(20),
+          FaultInjection.NONE,
           "");
 
   /** What a task does besides. It is static, since tasks are copied. */
   private static volatile BiConsumer<Adder, TaskContext> during;
 
+  private static volatile int shards;
+
   @TempDir Path folder;
   private final List<Machine> machines = new ArrayList<>();
-  private List<WorkerPool.Member> members;
+  private List<Member> members;
   private WorkerPool pool;
+  private long term;
 
   private record Sums(long received, long sent) implements Serializable {}
 
@@ -71,7 +78,7 @@ class WorkerWorkflowTest {
       }
 
       long sent = 0;
-      for (int to = 0; to < SHARDS; to++) {
+      for (int to = 0; to < shards; to++) {
         long number = ThreadLocalRandom.current().nextLong();
         context.send(stage + 1, to, ByteBuffer.allocate(Long.BYTES).putLong(number).array());
         sent += number;
@@ -83,11 +90,16 @@ class WorkerWorkflowTest {
   @BeforeEach
   void start() throws IOException {
     during = (task, context) -> {};
-    for (int i = 0; i < SHARDS; i++) {
-      machines.add(new Machine(folder, "machine-" + i));
+    growTo(4);
+    pool = newLeader();
+  }
+
+  private void growTo(int count) throws IOException {
+    shards = count;
+    while (machines.size() < count) {
+      machines.add(new Machine(folder, "machine-" + machines.size()));
     }
     members = machines.stream().map(Machine::member).toList();
-    pool = newLeader();
   }
 
   @AfterEach
@@ -130,7 +142,7 @@ class WorkerWorkflowTest {
 
   @Test
   void theLeaderCarriesWhatWorkersCannotSendEachOther() {
-    pool.connections(members).forEach(it -> awaitThat(() -> it.link().framesHeard() > 0));
+    awaitWorkers();
     machines.forEach(Machine::refuseNewLinks);
 
     try (Workflow workflow = open()) {
@@ -203,12 +215,116 @@ class WorkerWorkflowTest {
   }
 
   @Test
+  void aFailedStageEndsOnlyOnceItsSilentCallsHave() {
+    AtomicBoolean hasReturned = new AtomicBoolean();
+    CompletableFuture<Boolean> calledAfterwards = new CompletableFuture<>();
+    try (Workflow workflow = open()) {
+      during =
+          (task, context) -> {
+            machines.get(0).freeze(true);
+            workflow.abandon();
+            try {
+              for (boolean isLate = false; !isLate; LockSupport.parkNanos(10_000_000)) {
+                isLate = hasReturned.get();
+                context.checkWanted();
+              }
+              calledAfterwards.complete(true);
+            } finally {
+              calledAfterwards.complete(false);
+            }
+          };
+      var calls = new Stage<>(0, "calls", List.of(), List.of(new Adder(0, 0, true)));
+
+      assertThatThrownBy(() -> workflow.run(calls)).isInstanceOf(CancellationException.class);
+      hasReturned.set(true);
+
+      assertThat(calledAfterwards.join()).isFalse();
+    }
+  }
+
+  @Test
+  void aLeaderThatHasBeenReplacedLosesItsWorkers() {
+    try (WorkerPool old = pool;
+        Workflow itsRun = open()) {
+      long sent = run(itsRun, 0, 0);
+      pool = newLeader();
+
+      try (Workflow workflow = open()) {
+        assertThatThrownBy(() -> run(itsRun, 1, sent)).isInstanceOf(DeltaForgeException.class);
+        run(workflow, 1, run(workflow, 0, 0));
+      }
+      assertThat(old.hears(members.get(0).address())).isFalse();
+    }
+  }
+
+  @Test
+  void aWorkerThatComesBackCountsOnlyOnceItHasKeptUp() {
+    awaitWorkers();
+    Connection before = pool.to(members.get(2).address());
+    machines.get(2).restart();
+    awaitThat(before.link()::isClosed);
+    Map<Integer, Set<FileIO>> ranOn = new ConcurrentHashMap<>();
+    during =
+        (task, context) -> {
+          if (task.shard() == 2) {
+            ranOn.computeIfAbsent(task.stage(), any -> ConcurrentHashMap.newKeySet()).add(context.files());
+          }
+        };
+
+    try (Workflow workflow = open()) {
+      long sent = run(workflow, 0, 0);
+      assertThat(((WorkerWorkflow) workflow).winners.values())
+          .noneMatch(it -> it.maker().address().equals(before.address()));
+      awaitThat(() -> ranOn.get(0).contains(machines.get(2).files()));
+
+      for (int stage = 1; pool.to(before.address()).standing().isOnProbation(); stage++) {
+        sent = run(workflow, stage, sent);
+      }
+    }
+  }
+
+  @Test
+  void manyWorkersSendOverAGridThatOutlastsALoss() throws IOException {
+    growTo(50);
+    try (Workflow workflow = open()) {
+      long sent = run(workflow, 1, run(workflow, 0, 0));
+      awaitPushes();
+      assertThat(((WorkerWorkflow) workflow).winners.values())
+          .allMatch(it -> it.routes().places().size() == 8);
+
+      machines.get(17).restart();
+      sent = run(workflow, 2, sent);
+      awaitPushes();
+      machines.get(40).freeze(true);
+
+      run(workflow, 4, run(workflow, 3, sent));
+    }
+  }
+
+  @Test
+  void piecesOfManyParcelsArriveByPushAndThroughTheLeader() {
+    during =
+        (task, context) -> {
+          for (int block = 0; block < 40; block++) {
+            context.send(task.stage() + 1, (task.shard() + 2) % shards, new byte[200_000]);
+          }
+          assertThat(context.inbox()).hasSize(task.stage() == 0 ? 0 : 40 + shards);
+        };
+    awaitWorkers();
+    machines.get(0).refuseNewLinks();
+
+    try (Workflow workflow = open()) {
+      run(workflow, 2, run(workflow, 1, run(workflow, 0, 0)));
+    }
+  }
+
+  @Test
   void randomFaultsAndLeadersNeverMixAttempts() {
     Random random = new Random(73);
     int finished = 0;
     long repeated = 0;
     for (int round = 0; round < 25; round++) {
-      Machine victim = machines.get(random.nextInt(SHARDS));
+      Machine victim = machines.get(random.nextInt(shards));
       int stageOfFault = random.nextInt(4);
       Runnable fault = random.nextBoolean() ? victim::restart : () -> victim.freeze(true);
       AtomicBoolean hasStruck = new AtomicBoolean();
@@ -241,17 +357,17 @@ class WorkerWorkflowTest {
   }
 
   private WorkerPool newLeader() {
-    WorkerPool leader = new WorkerPool(() -> members, Machine.SECRET);
-    var unused = leader.members();
-    return leader;
+    return WorkerPool.ofTerm(++term, Machine.SECRET);
+  }
+
+  private void awaitWorkers() {
+    awaitThat(() -> members.stream().filter(it -> pool.hears(it.address())).count() == shards);
   }
 
   private Workflow open() {
-    awaitThat(
-        () ->
-            pool.connections(members).stream()
-                .allMatch(it -> it.answers() && it.link().framesHeard() > 0));
-    return new WorkerWorkflow(pool.crewOf(members, SHARDS), WORK, SHARDS, SHARDS, pool.deaths());
+    awaitWorkers();
+    Pairs pairs = new Pairs(members.stream().map(Member::address).toList());
+    return new WorkerWorkflow(pool.crewOf(pairs, members, shards), WORK, shards, shards, pool.deaths());
   }
 
   /**
@@ -259,7 +375,7 @@ class WorkerWorkflowTest {
    */
   private static long run(Workflow workflow, int stage, long sentBefore) {
     List<Adder> tasks =
-        IntStream.range(0, SHARDS).mapToObj(shard -> new Adder(stage, shard, false)).toList();
+        IntStream.range(0, shards).mapToObj(shard -> new Adder(stage, shard, false)).toList();
     List<Sums> sums = workflow.run(new Stage<>(stage, "stage " + stage, List.of(stage + 1), tasks));
     assertThat(sums.stream().mapToLong(Sums::received).sum()).isEqualTo(sentBefore);
     return sums.stream().mapToLong(Sums::sent).sum();

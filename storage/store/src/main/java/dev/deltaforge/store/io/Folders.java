@@ -36,6 +36,9 @@ public final class Folders {
   /** Why the latest runs on a server failed. Only notes, but they may quote records. */
   public static final String FAILED_RUNS = "failed-runs";
 
+  /** Which workers run each shard of a small run. Only a hint, which no backup has. */
+  public static final String PAIRS = "pairs";
+
   /** The jars of jobs. Never cleaned. */
   public static final String JOBS = "jobs";
 

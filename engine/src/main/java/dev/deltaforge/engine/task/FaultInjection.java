@@ -1,17 +1,15 @@
-package dev.deltaforge.spark.worker;
+package dev.deltaforge.engine.task;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.spark.TaskContext;
 
 /**
  * Injects faults, for tests and benchmarks. Half come before an attempt's work, and half after it,
- * when its files are written. The same attempts of an application are hit each time.
+ * when its files are written.
  *
  * <p>Both shares are 0 by default, since they only slow runs down. Raise them to check that retries
  * and speculative attempts count nothing twice, or to measure their cost, as journal/scale.md does.
@@ -20,27 +18,25 @@ import org.apache.spark.TaskContext;
  * @param stallShare the share of first attempts that stall until a speculative attempt has won
  */
 public record FaultInjection(double failShare, double stallShare) implements Serializable {
-  /**
-   * Spark starts no speculative attempt without a second host, or while half of the stage is
-   * unfinished.
-   */
+  public static final FaultInjection NONE = new FaultInjection(0, 0);
+
+  /** No speculative attempt starts without a second host, or while half of the stage is running. */
   private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
 
-  enum Moment {
+  /** When a fault may strike. */
+  public enum Moment {
     BEFORE_WORK,
     AFTER_WORK
   }
 
-  void inject(Moment moment, TaskContext attempt) {
-    SplittableRandom random =
-        new SplittableRandom(
-            Hashing.komihash5_0()
-                .hashStream()
-                .putInt(attempt.stageId())
-                .putInt(attempt.stageAttemptNumber())
-                .putInt(attempt.partitionId())
-                .putInt(attempt.attemptNumber())
-                .getAsLong());
+  /**
+   * Strikes an attempt, or not.
+   *
+   * @param seed names the attempt
+   * @param checkWanted throws once it has been stopped
+   */
+  public void inject(Moment moment, long seed, boolean isFirst, Runnable checkWanted) {
+    SplittableRandom random = new SplittableRandom(seed);
     if (random.nextBoolean() != (moment == Moment.BEFORE_WORK)) {
       return;
     }
@@ -48,12 +44,11 @@ public record FaultInjection(double failShare, double stallShare) implements Ser
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE, "A task failed on purpose, as spark.deltaforge.faults.fail asks.");
     }
-    if (attempt.attemptNumber() == 0 && random.nextDouble() < stallShare) {
-      long end = System.nanoTime() + LONGEST_STALL.toNanos();
-      while (!attempt.isInterrupted() && System.nanoTime() < end) {
+    if (isFirst && random.nextDouble() < stallShare) {
+      for (long start = System.nanoTime(); System.nanoTime() - start < LONGEST_STALL.toNanos(); ) {
+        checkWanted.run();
         LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
       }
-      SparkCalls.endIfKilled(attempt);
     }
   }
 }

@@ -1,0 +1,112 @@
+package dev.deltaforge.worker.leader;
+
+import dev.deltaforge.store.io.Daemons;
+import dev.deltaforge.engine.task.SmallRuns;
+import dev.deltaforge.store.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a leader's {@link Pairs} up to date, connected and recorded. Thread-safe. */
+final class Placement implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Placement.class);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  /** The workers at one moment. There are no pairs if none is in reach. */
+  record View(Pairs pairs, List<Member> listed) {
+    int threads() {
+      return Math.max(pairs.shards(), listed.stream().mapToInt(Member::threads).sum());
+    }
+  }
+
+  private final WorkerSource source;
+  private final WorkerPool pool;
+  private final Pairing pairing;
+  private final Optional<PairsRecord> record;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(Daemons.named("placement"));
+  private volatile View view;
+  private volatile Pairs recorded;
+
+  Placement(WorkerSource source, WorkerPool pool, Store store, SmallRuns settings) {
+    this.source = source;
+    this.pool = pool;
+    record = Optional.of(new PairsRecord(store.storage())).filter(any -> source.outlivesLeaders());
+    recorded = record.map(PairsRecord::read).orElse(Pairs.NONE);
+    pairing = new Pairing(recorded, store.partitions(), settings.workers(), source.fewest());
+
+    // A server that has just started has no list yet, but the recorded workers may well answer.
+    long start = System.nanoTime();
+    while (refresh().pairs.shards() < recorded.shards()
+        && view.listed.isEmpty()
+        && System.nanoTime() - start < PERIOD.toNanos()) {
+      LockSupport.parkNanos(PERIOD.toNanos() / 50);
+    }
+    var unused =
+        timer.scheduleWithFixedDelay(
+            this::tend, PERIOD.toMillis(), PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Looks again first while nothing depends on the pairs, since workers may still be coming. */
+  synchronized View view() {
+    return pairing.isSettled() && view.pairs.shards() > 0 ? view : refresh();
+  }
+
+
+  /** Returns whether large work has no other workers than the listed ones. */
+  boolean listsAll() {
+    return source.outlivesLeaders();
+  }
+
+  /** Returns the view for work that will fill caches. From then on the pairs seldom change. */
+  synchronized View settle() {
+    View now = view();
+    pairing.settle();
+    return now;
+  }
+
+  /** Notes a size that the store has, or is about to have. */
+  synchronized void growTo(long bytes) {
+    pairing.growTo(bytes);
+    source.want(pairing.workers());
+    refresh();
+  }
+
+  @Override
+  public void close() {
+    timer.shutdown();
+  }
+
+  private synchronized View refresh() {
+    List<Member> listed = source.members();
+    Pairs pairs = pairing.update(listed, pool::hears, System.nanoTime());
+    pool.tend(pairs, listed);
+    boolean isInReach = !listed.isEmpty() || pairs.owners().stream().anyMatch(pool::hears);
+    view = new View(isInReach ? pairs : Pairs.NONE, listed);
+    return view;
+  }
+
+  private void tend() {
+    try {
+      Pairs now;
+      synchronized (this) {
+        now = refresh().pairs;
+        if (!pairing.isSettled() || now.shards() == 0 || now.equals(recorded)) {
+          return;
+        }
+      }
+      if (record.map(it -> it.write(now)).orElse(true)) {
+        LOG.info("Small runs have {} shards, on these workers: {}", now.shards(), now.owners());
+        recorded = now;
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("Cannot look after the workers.", e);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.deltaforge.worker.leader;
+
+import dev.deltaforge.worker.task.Messages;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Whether a worker has kept up lately. One rule covers a new JVM, an empty cache, a slow disk and a
+ * slow link: a worker that has come back, or was late twice in a short time, is on probation. Its
+ * partner then runs its tasks, and it runs each as a <em>shadow</em>, which never counts. That warms
+ * it, and about one run without a late shadow ends the probation. Thread-safe.
+ */
+final class Standing {
+  private static final int DEBT_OF_LATENESS = 4;
+  private static final int MOST_DEBT = 2 * DEBT_OF_LATENESS;
+
+  private record Name(long workflow, int attempt) {}
+
+  /** The attempts that have not reported, each with when it is due, or null. */
+  private final Map<Name, Long> dueNanos = new HashMap<>();
+
+  private int debt;
+  private boolean isOnProbation;
+
+  Standing(boolean isNew) {
+    owe(isNew ? MOST_DEBT : 0);
+  }
+
+  /** Call this before the order is sent. */
+  synchronized void began(long workflow, int attempt) {
+    dueNanos.put(new Name(workflow, attempt), null);
+  }
+
+  /** Sets when an attempt that no longer matters should end, unless it has ended. */
+  synchronized void expect(long workflow, int attempt, long nanos) {
+    dueNanos.replace(new Name(workflow, attempt), nanos);
+  }
+
+  /** Takes an attempt's last report. */
+  synchronized void hear(Messages.Report report) {
+    Long due = dueNanos.remove(new Name(report.channel(), report.attempt()));
+    if (isPast(due)) {
+      owe(DEBT_OF_LATENESS);
+    } else if (report instanceof Messages.Done) {
+      owe(-1);
+    }
+  }
+
+  /** Notes that it did not get an attempt's blocks in time, or held them back. */
+  synchronized void heldUp() {
+    owe(MOST_DEBT);
+  }
+
+  /** Returns whether an overdue attempt still has one of its threads. */
+  synchronized boolean isBehind() {
+    for (Long due : dueNanos.values()) {
+      if (isPast(due)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  synchronized boolean isOnProbation() {
+    return isOnProbation;
+  }
+
+  private void owe(int more) {
+    debt = Math.max(0, Math.min(MOST_DEBT, debt + more));
+    isOnProbation = debt > (isOnProbation ? 0 : DEBT_OF_LATENESS);
+  }
+
+  private static boolean isPast(Long nanos) {
+    return nanos != null && System.nanoTime() - nanos >= 0;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.deltaforge.worker.task;
+
+import dev.deltaforge.engine.shuffle.Shards;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The second place of each piece that one attempt makes: the worker that it is pushed to.
+ *
+ * <p>Among a few workers, that is the one that will read it. Among many, n workers would have n²
+ * links and parcels. So the shards are cut into about √n groups of neighbours, and one worker of
+ * each group takes all the pieces for that group, and later passes them on.
+ *
+ * @param places one for each group of shards, or null where there is no other worker
+ */
+public record Routes<T>(List<T> places, int shards) implements Serializable {
+  /** Returns routes that lead nowhere. */
+  public static <T> Routes<T> none(int shards) {
+    List<T> nowhere = new ArrayList<>();
+    nowhere.add(null);
+    return new Routes<>(nowhere, shards);
+  }
+
+  /**
+   * Returns the routes from {@code maker}, which runs shard {@code from}. What it would push to
+   * itself goes to its partner, so that each piece is in two places.
+   *
+   * @param hosts the worker of each shard
+   */
+  public static <T> Routes<T> over(List<T> hosts, int groups, int from, T maker, T partner) {
+    List<T> places = new ArrayList<>(groups);
+    for (int group = 0; group < groups; group++) {
+      int start = Shards.first(group, groups, hosts.size());
+      int size = Shards.first(group + 1, groups, hosts.size()) - start;
+      T place = hosts.get(start + from % size);
+      places.add(place == maker ? partner : place);
+    }
+    return new Routes<>(places, hosts.size());
+  }
+
+  public T placeOf(int shard) {
+    return places.get(shard * places.size() / shards);
+  }
+
+  public <U> Routes<U> map(Function<T, U> name) {
+    List<U> named = new ArrayList<>(places.size());
+    places.forEach(place -> named.add(place == null ? null : name.apply(place)));
+    return new Routes<>(named, shards);
+  }
+}
