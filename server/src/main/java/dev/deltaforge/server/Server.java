@@ -1,9 +1,9 @@
 package dev.deltaforge.server;
 
-import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest;
@@ -38,7 +38,6 @@ import dev.deltaforge.server.schedule.Signal;
 import dev.deltaforge.server.schedule.UnsavedRetention;
 import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.worker.leader.ClusterRunner;
 import dev.deltaforge.worker.leader.Lease;
 import dev.deltaforge.zset.io.FileIO;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package dev.deltaforge.engine.task;
 
-import java.util.Optional;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.model.State;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Runs tasks against one store. Thread-safe: several workflows may be open at once. */

@@ -1,13 +1,12 @@
 package dev.deltaforge.server.ingest;
 
-import dev.deltaforge.worker.leader.Member;
 import dev.deltaforge.engine.local.TaskHost;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.DiskCache;
-import dev.deltaforge.worker.leader.WorkerPool;
+import dev.deltaforge.worker.leader.Member;
 import dev.deltaforge.worker.link.Address;
 import dev.deltaforge.worker.link.LinkListener;
 import dev.deltaforge.worker.task.Worker;
@@ -60,8 +59,7 @@ public final class ResidentWorker implements AutoCloseable {
 
   Member describe(String url) {
     long room = new File(System.getProperty("java.io.tmpdir")).getUsableSpace();
-    return new Member(
-        new Address(URI.create(url).getHost(), listener.port()), zone, threads, room);
+    return new Member(new Address(URI.create(url).getHost(), listener.port()), zone, threads, room);
   }
 
   @Override

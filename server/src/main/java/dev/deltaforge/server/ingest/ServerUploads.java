@@ -1,12 +1,11 @@
 package dev.deltaforge.server.ingest;
 
-import dev.deltaforge.engine.task.SmallRuns;
-import dev.deltaforge.engine.task.Runner;
-import dev.deltaforge.worker.leader.ClusterRunner;
 import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Acceptor;
@@ -32,6 +31,7 @@ import dev.deltaforge.server.routes.Responses;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.log.CoalescedCall;
+import dev.deltaforge.worker.leader.ClusterRunner;
 import dev.deltaforge.worker.leader.Lease;
 import dev.deltaforge.worker.leader.WorkerPool;
 import dev.deltaforge.zset.Segment;

@@ -1,11 +1,10 @@
 package dev.deltaforge.server.ingest;
 
-import dev.deltaforge.worker.leader.WorkerSource;
-import dev.deltaforge.worker.leader.Member;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import dev.deltaforge.server.peer.Peers;
-import dev.deltaforge.worker.leader.WorkerPool;
+import dev.deltaforge.worker.leader.Member;
+import dev.deltaforge.worker.leader.WorkerSource;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.deltaforge.cli.command.operate;
 
-import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.engine.watch.Retirement;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -12,6 +11,7 @@ import dev.deltaforge.server.ingest.IngestServer;
 import dev.deltaforge.server.ingest.ResidentWorker;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.NativeCode;
 import java.util.List;
 import java.util.Map;
@@ -102,7 +102,8 @@ public final class IngestCommand extends Subcommand {
               ingest,
               urls,
               address,
-              taskPort.map(port -> new ResidentWorker.Settings(port, zone, threads, lookupCacheBytes)))) {
+              taskPort.map(
+                  port -> new ResidentWorker.Settings(port, zone, threads, lookupCacheBytes)))) {
         if (isFirst) {
           report(
               Map.of("url", server.url()),

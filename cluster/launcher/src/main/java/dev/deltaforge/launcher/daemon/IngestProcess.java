@@ -1,11 +1,8 @@
 package dev.deltaforge.launcher.daemon;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.Locale;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.Product;
 import dev.deltaforge.launcher.catchup.Disks;
 import dev.deltaforge.launcher.description.ClusterFolder;
@@ -19,7 +16,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The resident worker: it takes uploads and small runs, and outlives leaders. */

@@ -93,5 +93,4 @@ public record Capacity(int coresHere, int coresKnown, int preferredCores, long s
   boolean hasOtherWorkers(int partitions) {
     return Shards.fewest(preferredCores, partitions) < Shards.fewest(coresKnown, partitions);
   }
-
 }

@@ -1,11 +1,10 @@
 package dev.deltaforge.spark.runner;
 
-import dev.deltaforge.engine.task.SmallRuns;
-import dev.deltaforge.engine.task.FaultInjection;
-import java.time.Duration;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.api.Job;
+import dev.deltaforge.engine.task.FaultInjection;
+import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;

@@ -1,9 +1,9 @@
 package dev.deltaforge.spark.runner;
 
-import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.RunnerProvider;
+import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.spark.host.CacheSettings;
 import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.Store;

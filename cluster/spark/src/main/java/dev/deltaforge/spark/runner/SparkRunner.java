@@ -1,6 +1,5 @@
 package dev.deltaforge.spark.runner;
 
-import java.util.stream.IntStream;
 import dev.deltaforge.engine.cost.SlowHosts;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.ExecutorWait;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.spark.SparkConf;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -197,7 +197,8 @@ final class SparkRunner implements Runner {
     application.close();
   }
 
-  private Workflow workflow(JobCode job, int shards, Reads reads, boolean isBackground, ShardHosts hosts) {
+  private Workflow workflow(
+      JobCode job, int shards, Reads reads, boolean isBackground, ShardHosts hosts) {
     Application current = application();
     // Every executor reads them at the start of its first task.
     List<String> jars = List.copyOf(job.jars());
@@ -281,7 +282,9 @@ final class SparkRunner implements Runner {
       return ReadLocality.choose(
           positions,
           storage.holders(positions),
-          IntStream.range(0, shards).mapToObj(it -> hosts.of(it, shards).stream().toList()).toList());
+          IntStream.range(0, shards)
+              .mapToObj(it -> hosts.of(it, shards).stream().toList())
+              .toList());
     }
 
     @Override

@@ -1,9 +1,9 @@
 package dev.deltaforge.spark.runner;
 
-import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.LostBlockException;
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.task.WorkflowStatus;
@@ -105,7 +105,11 @@ final class SparkWorkflow implements Workflow {
             shardsPerWorker,
             isBackground
                 ? registry::backgroundLocations
-                : shard -> hosts.of(shard, shards).map(List::of).orElseGet(() -> registry.preferredLocations(shard, shards)),
+                : shard ->
+                    hosts
+                        .of(shard, shards)
+                        .map(List::of)
+                        .orElseGet(() -> registry.preferredLocations(shard, shards)),
             registry.disks());
     spark.addSparkListener(attempts);
     // A run must not wait for a preferred worker that background work holds.

@@ -1,9 +1,8 @@
 package dev.deltaforge.spark.worker;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.deltaforge.engine.task.FaultInjection;
-import java.util.Objects;
 import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Task;

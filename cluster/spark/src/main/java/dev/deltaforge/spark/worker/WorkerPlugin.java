@@ -1,7 +1,7 @@
 package dev.deltaforge.spark.worker;
 
-import java.time.Duration;
 import dev.deltaforge.engine.watch.TaskSupervisor;
+import java.time.Duration;
 import org.apache.logging.log4j.ThreadContext;
 import org.apache.spark.SparkConf;
 import org.apache.spark.api.plugin.DriverPlugin;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.engine.cost.SlowHosts;
 import dev.deltaforge.store.model.State;
-import dev.deltaforge.worker.task.FileList;
 import dev.deltaforge.worker.task.FileToCache;
 import java.time.Instant;
 import java.util.HashMap;
@@ -270,8 +269,6 @@ class ExecutorRegistryTest {
         .allSatisfy(
             shard -> assertThat(standbyFiles.get(after.get(shard))).contains(files.get(shard)));
   }
-
-
 
   @Test
   void aNewLeaderHasTheOldPreferredWorkersBeforeTheOtherWorkersHaveCome() {

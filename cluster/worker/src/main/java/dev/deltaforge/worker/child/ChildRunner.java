@@ -1,10 +1,9 @@
 package dev.deltaforge.worker.child;
 
-import java.util.stream.Stream;
-import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.local.TaskHost;
+import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.stream.Stream;
 
 /** Runs tasks in a child, whose heap is as large as this process's. It leaves the child running. */
 public final class ChildRunner implements Runner {
@@ -82,7 +82,13 @@ public final class ChildRunner implements Runner {
   @Override
   public Workflow open(JobCode job, int shards) {
     var work =
-        new Messages.Work(JobName.of(job), isCached, isBackground, recordBudget, FaultInjection.NONE, storage.route());
+        new Messages.Work(
+            JobName.of(job),
+            isCached,
+            isBackground,
+            recordBudget,
+            FaultInjection.NONE,
+            storage.route());
     var workflow = new WorkerWorkflow(new OneChild(), work, shards, slots(), child.deaths());
     synchronized (shared) {
       shared.workflows.add(workflow);

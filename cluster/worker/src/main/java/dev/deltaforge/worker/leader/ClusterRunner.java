@@ -1,41 +1,40 @@
 package dev.deltaforge.worker.leader;
 
-import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.engine.cost.CostModel;
-import dev.deltaforge.worker.link.Address;
-import java.util.Optional;
-import java.util.stream.Stream;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.worker.link.Address;
 import dev.deltaforge.worker.task.FileList;
 import dev.deltaforge.worker.task.FileToCache;
 import dev.deltaforge.worker.task.Messages;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Runs small work on pairs of workers, and large work on another runner, such as Spark's. The number
- * of shards tells which is which: large work always gets more than the pairs have.
+ * Runs small work on pairs of workers, and large work on another runner, such as Spark's. The
+ * number of shards tells which is which: large work always gets more than the pairs have.
  */
 public final class ClusterRunner implements Runner {
   /**
-   * Work may be so many times larger if nearly all workers are in pairs anyway. Beyond that it needs
-   * a shuffle that can make lost blocks again.
+   * Work may be so many times larger if nearly all workers are in pairs anyway. Beyond that it
+   * needs a shuffle that can make lost blocks again.
    */
   private static final int WITHOUT_OTHER_WORKERS = 8;
 

@@ -6,17 +6,14 @@ import dev.deltaforge.worker.task.Messages;
 import dev.deltaforge.worker.task.Routes;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The messages that start some attempts of a stage: their orders, and for each piece that is not
@@ -50,7 +47,11 @@ final class Dispatch {
     if (stage.sendsTo().isEmpty()) {
       return Routes.none(workflow.shards);
     } else if (hosts == null) {
-      hosts = IntStream.range(0, workflow.shards).mapToObj(hostOf).map(it -> it.orElse(worker)).toList();
+      hosts =
+          IntStream.range(0, workflow.shards)
+              .mapToObj(hostOf)
+              .map(it -> it.orElse(worker))
+              .toList();
       hosts.forEach(workflow::use);
       boolean isWide = new HashSet<>(hosts).size() > MOST_DIRECT_PEERS;
       groups = isWide ? (int) Math.ceil(Math.sqrt(hosts.size())) : hosts.size();
@@ -80,8 +81,11 @@ final class Dispatch {
   void send() {
     Messages.Work work = workflow.workFor(stage);
     deliveries.forEach(
-        (holder, list) -> holder.link().send(new Messages.Forward(workflow.id, stage.number(), list)));
-    (orders.size() > MOST_DIRECT_PEERS ? orders.entrySet().parallelStream() : orders.entrySet().stream())
+        (holder, list) ->
+            holder.link().send(new Messages.Forward(workflow.id, stage.number(), list)));
+    (orders.size() > MOST_DIRECT_PEERS
+            ? orders.entrySet().parallelStream()
+            : orders.entrySet().stream())
         .forEach(
             it ->
                 it.getKey()

@@ -1,6 +1,5 @@
 package dev.deltaforge.worker.leader;
 
-import org.slf4j.LoggerFactory;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
@@ -26,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.slf4j.LoggerFactory;
 
 /** Takes a runner when work needs one, and gives it back once it has long been idle. */
 final class OnDemandRunner implements Runner {

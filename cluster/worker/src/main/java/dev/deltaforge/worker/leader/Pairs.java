@@ -14,7 +14,9 @@ import java.util.Map;
 record Pairs(List<Address> owners) {
   static final Pairs NONE = new Pairs(List.of());
 
-  /** Gives neighbours different zones, or at least different workers, as far as that is possible. */
+  /**
+   * Gives neighbours different zones, or at least different workers, as far as that is possible.
+   */
   static Pairs of(List<Member> workers, int shards) {
     Map<Member, Integer> free = new HashMap<>();
     Map<String, Integer> freeInZone = new HashMap<>();

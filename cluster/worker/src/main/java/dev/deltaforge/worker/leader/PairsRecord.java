@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the {@link Pairs} in the store, as a line for each shard's owner, so that a new leader finds
- * the caches as they are. It is only a hint: if it is lost or stale, runs are slower.
+ * Keeps the {@link Pairs} in the store, as a line for each shard's owner, so that a new leader
+ * finds the caches as they are. It is only a hint: if it is lost or stale, runs are slower.
  */
 record PairsRecord(Storage storage) {
   private static final Logger LOG = LoggerFactory.getLogger(PairsRecord.class);

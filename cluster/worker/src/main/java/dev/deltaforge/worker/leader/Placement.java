@@ -1,8 +1,8 @@
 package dev.deltaforge.worker.leader;
 
-import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Daemons;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -57,7 +57,6 @@ final class Placement implements AutoCloseable {
   synchronized View view() {
     return pairing.isSettled() && view.pairs.shards() > 0 ? view : refresh();
   }
-
 
   /** Returns whether large work has no other workers than the listed ones. */
   boolean listsAll() {

@@ -1,6 +1,5 @@
 package dev.deltaforge.worker.leader;
 
-import dev.deltaforge.worker.task.Routes;
 import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.NoExecutorException;
 import dev.deltaforge.engine.task.Stage;
@@ -9,11 +8,11 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.protocol.TaskCounts;
-import dev.deltaforge.worker.link.Address;
 import dev.deltaforge.worker.link.Link;
 import dev.deltaforge.worker.task.CallPermit;
 import dev.deltaforge.worker.task.MapAttempts;
 import dev.deltaforge.worker.task.Messages;
+import dev.deltaforge.worker.task.Routes;
 import java.io.Serializable;
 import java.lang.reflect.UndeclaredThrowableException;
 import java.time.Duration;
@@ -26,10 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +46,7 @@ final class StageRun<R extends Serializable> {
 
   /** The same without a median, outside a run, or for a worker that lacks the shard's cache. */
   private static final Duration BEFORE_LATE_HEDGE = Duration.ofSeconds(10);
+
   private static final Duration WITHOUT_ANY_WORKER = Duration.ofSeconds(15);
 
   /** A task that has no result yet. */

@@ -81,7 +81,9 @@ public final class WorkerPool implements AutoCloseable {
       @Override
       public List<Connection> pair(int shard) {
         List<Address> pair = pairs.of(pairs.shardAt(shard, shards));
-        return pair.size() == 1 ? List.of(to(pair.get(0))) : List.of(to(pair.get(0)), to(pair.get(1)));
+        return pair.size() == 1
+            ? List.of(to(pair.get(0)))
+            : List.of(to(pair.get(0)), to(pair.get(1)));
       }
 
       @Override

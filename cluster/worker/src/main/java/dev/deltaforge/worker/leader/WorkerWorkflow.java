@@ -1,6 +1,5 @@
 package dev.deltaforge.worker.leader;
 
-import dev.deltaforge.worker.task.Routes;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.task.WorkflowStatus;
@@ -8,6 +7,7 @@ import dev.deltaforge.protocol.Machines;
 import dev.deltaforge.protocol.TaskCounts;
 import dev.deltaforge.worker.task.MapAttempts;
 import dev.deltaforge.worker.task.Messages;
+import dev.deltaforge.worker.task.Routes;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,7 +20,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 
 /**
  * Runs stages on workers, and remembers the attempt of each task that counts. Later stages get the

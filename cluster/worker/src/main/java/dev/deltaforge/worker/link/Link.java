@@ -1,6 +1,5 @@
 package dev.deltaforge.worker.link;
 
-import java.time.Duration;
 import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.store.io.Daemons;
 import java.io.EOFException;
@@ -11,6 +10,7 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;

@@ -17,7 +17,9 @@ public final class LinkListener implements AutoCloseable {
   private static final int BACKLOG = 1024;
   private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(1);
 
-  /** Each costs a thread, and anybody can open one. The oldest goes, so that a peer still gets in. */
+  /**
+   * Each costs a thread, and anybody can open one. The oldest goes, so that a peer still gets in.
+   */
   static final int MOST_UNPROVEN = 128;
 
   private final ServerSocket socket;

@@ -1,22 +1,21 @@
 package dev.deltaforge.worker.task;
 
-import dev.deltaforge.worker.task.Messages.Part;
-import dev.deltaforge.worker.task.Messages.Piece;
-import dev.deltaforge.worker.task.Messages.Tail;
-import java.util.Arrays;
-import java.util.Deque;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.worker.task.Messages.Part;
+import dev.deltaforge.worker.task.Messages.Piece;
+import dev.deltaforge.worker.task.Messages.Tail;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
@@ -88,7 +87,9 @@ final class Blocks implements AutoCloseable {
     notifyAll();
   }
 
-  /** Takes copies, unless their stage is over or there is no room. The leader sees to what lacks. */
+  /**
+   * Takes copies, unless their stage is over or there is no room. The leader sees to what lacks.
+   */
   synchronized void receive(List<Part> parts) {
     try {
       for (Part part : parts) {

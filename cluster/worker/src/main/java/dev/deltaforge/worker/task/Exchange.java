@@ -1,18 +1,16 @@
 package dev.deltaforge.worker.task;
 
+import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.worker.link.Address;
+import dev.deltaforge.worker.link.Link;
 import dev.deltaforge.worker.task.Messages.Delivery;
 import dev.deltaforge.worker.task.Messages.Piece;
 import dev.deltaforge.worker.task.Messages.Tail;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.concurrent.locks.LockSupport;
-import dev.deltaforge.engine.task.Spool;
-import dev.deltaforge.engine.watch.Heap;
-import dev.deltaforge.worker.link.Address;
-import dev.deltaforge.worker.link.Link;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /**
@@ -121,7 +120,9 @@ final class Exchange implements AutoCloseable {
     return late;
   }
 
-  /** Serves the peers in turn, as fast as each takes parcels, and gives up on one that takes none. */
+  /**
+   * Serves the peers in turn, as fast as each takes parcels, and gives up on one that takes none.
+   */
   private void send(long workflow, Map<Address, Deque<Tail>> byPeer) {
     Blocks blocks = blocksOf(workflow);
     while (!byPeer.isEmpty()) {

@@ -4,7 +4,6 @@ import dev.deltaforge.store.io.Folders;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * One worker's files.

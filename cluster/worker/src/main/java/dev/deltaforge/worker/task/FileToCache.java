@@ -19,9 +19,9 @@ import java.util.stream.IntStream;
 public record FileToCache(String path, long length, int firstPartition, int lastPartition)
     implements Serializable {
   /**
-   * Returns the files of the state, the most urgent first. A changed
-   * record costs one read of kept input, but many lookups in derived state. And the smaller a file
-   * is, the fewer bytes it takes to spare a task its misses there.
+   * Returns the files of the state, the most urgent first. A changed record costs one read of kept
+   * input, but many lookups in derived state. And the smaller a file is, the fewer bytes it takes
+   * to spare a task its misses there.
    */
   public static List<FileToCache> of(State state) {
     Map<String, FileToCache> byPath = new HashMap<>();

@@ -1,9 +1,9 @@
 package dev.deltaforge.worker.task;
 
-import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.local.LaneContext;
 import dev.deltaforge.engine.local.TaskHost;
+import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.watch.TaskSupervisor;
 import dev.deltaforge.errors.DeltaForgeException;

@@ -1,7 +1,7 @@
 package dev.deltaforge.worker.task;
 
-import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.worker.link.Address;
 import java.io.Serializable;

@@ -1,22 +1,21 @@
 package dev.deltaforge.worker.task;
 
-import dev.deltaforge.store.cache.CachedFiles;
-import dev.deltaforge.errors.DeltaForgeException;
-import java.util.Collections;
-import org.slf4j.LoggerFactory;
 import dev.deltaforge.engine.local.TaskHost;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.store.cache.CachedFiles;
 import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.worker.link.Link;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs tasks for whichever leaders connect. It holds only copies and decides nothing, so it may end

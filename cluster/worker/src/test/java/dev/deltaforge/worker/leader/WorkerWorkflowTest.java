@@ -1,19 +1,17 @@
 package dev.deltaforge.worker.leader;
 
-import dev.deltaforge.engine.task.FaultInjection;
-import java.util.Map;
-import java.util.concurrent.CancellationException;
-import dev.deltaforge.errors.DeltaForgeException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.worker.task.Messages;
 import dev.deltaforge.zset.io.FileIO;
 import java.io.IOException;
@@ -23,8 +21,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -267,7 +267,9 @@ class WorkerWorkflowTest {
     during =
         (task, context) -> {
           if (task.shard() == 2) {
-            ranOn.computeIfAbsent(task.stage(), any -> ConcurrentHashMap.newKeySet()).add(context.files());
+            ranOn
+                .computeIfAbsent(task.stage(), any -> ConcurrentHashMap.newKeySet())
+                .add(context.files());
           }
         };
 
@@ -367,7 +369,8 @@ class WorkerWorkflowTest {
   private Workflow open() {
     awaitWorkers();
     Pairs pairs = new Pairs(members.stream().map(Member::address).toList());
-    return new WorkerWorkflow(pool.crewOf(pairs, members, shards), WORK, shards, shards, pool.deaths());
+    return new WorkerWorkflow(
+        pool.crewOf(pairs, members, shards), WORK, shards, shards, pool.deaths());
   }
 
   /**
