@@ -210,19 +210,21 @@ class RandomTwinsTest {
         Pair<String> hold = results.map(it -> it.err().replaceFirst("(?s).*--hold (\\w+).*", "$1"));
         twins.both("approve", stores, "--hold", hold).succeeded();
       } else if (failure.contains("more than half")) {
-        twins
-            .both(
-                "deploy",
-                stores,
-                "--jar",
-                jar,
-                "--param=order=" + order,
-                "--param=wide=true",
-                "--param=fixed=true")
-            .succeeded();
+        deployTheFixedJob();
       } else {
         twins.both("cancel", stores, "--deployment").succeeded();
       }
+    }
+  }
+
+  /** A field that an earlier deployment has dropped cannot come back. */
+  private void deployTheFixedJob() throws IOException {
+    List<String> job = List.of("--jar=" + jar, "--param=order=" + order, "--param=fixed=true");
+    Cli.Result wide = twins.both("deploy", twins.stores(), job, "--param=wide=true");
+    if (wide.err().contains("the field 'tag' was dropped")) {
+      twins.both("deploy", twins.stores(), job, "--param=wide=false").succeeded();
+    } else {
+      wide.succeeded();
     }
   }
 
