@@ -100,6 +100,37 @@ public record Input<T extends Record>(
     return input;
   }
 
+  /**
+   * Declares an input that takes each definite answer of a web archive, also a redirect, a 404 or
+   * an image. A failed fetch leaves its URL's record as it is. The record starts with {@code url},
+   * has {@code int status}, and declares what else it wants. Nothing else counts as a change.
+   *
+   * <pre>{@code
+   * record Headers(Optional<String> location, @Named("X-Robots-Tag") List<String> robots) {}
+   *
+   * record Fetch(
+   *     String url,
+   *     int status,
+   *     @Named("media_type") String mediaType, // In lower case, without parameters.
+   *     Headers headers,
+   *     Optional<Utf8> html, // Of a page with the status 200, decoded as a browser would.
+   *     byte[] body) {} // Of any answer, decompressed.
+   * }</pre>
+   */
+  public static <T extends Record> Input<T> fetches(String name, Class<T> type) {
+    Input<T> input = of(name, type, "url");
+    Optional<String> problem =
+        FetchShape.isDeclaredBy(input.shape())
+            ? FetchShape.problemWith(input.shape())
+            : Optional.of("must have the field 'int status'");
+    if (problem.isPresent()) {
+      throw new IllegalArgumentException(
+          "The input '%s' takes whole fetches, so %s %s."
+              .formatted(name, type.getSimpleName(), problem.get()));
+    }
+    return input;
+  }
+
   /** Returns the layout of its keys. */
   public Shape.Struct keyShape() {
     return shape().first(keyFields);

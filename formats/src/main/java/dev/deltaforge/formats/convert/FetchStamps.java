@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.netpreserve.jwarc.MessageHeaders;
 
 /**
@@ -50,7 +51,16 @@ public final class FetchStamps {
    * Returns the stamp of a fetch that gave a page, or a definite answer that there is none. A 304
    * stands for a success, so it must not match the tags of an error or a redirect.
    */
-  static Stamp ofAnswer(MessageHeaders warc, WarcCapture capture) {
+  static Stamp ofAnswer(MessageHeaders warc, WarcCapture capture, FetchFields wanted) {
+    Stamp stamp = ofAnswer(warc, capture);
+    Head head = capture.head();
+    // A revisit may repeat the whole header, the declared headers alone, or nothing.
+    return wanted.isWhole()
+        ? stating(stamp, "", wanted.headerTextOf(head), wanted.statementOf(head))
+        : stamp;
+  }
+
+  private static Stamp ofAnswer(MessageHeaders warc, WarcCapture capture) {
     Head head = capture.head();
     boolean hasTags = head.status() < 300;
     long digest = digestOf(warc);
@@ -63,8 +73,26 @@ public final class FetchStamps {
         fetchedAt(WarcDates.timeIn(warc, "WARC-Date").orElse(Instant.EPOCH)));
   }
 
-  /** Returns the stamp of a revisit record or a 304. */
-  static Stamp ofRevisit(MessageHeaders warc, Head head, boolean isOfOtherUrl) {
+  /**
+   * Returns the stamp of a revisit record or a 304. If its header would give a whole fetch another
+   * record, it matches nothing, and so its URL is to be fetched again.
+   */
+  static Stamp ofRevisit(MessageHeaders warc, Head head, boolean isOfOtherUrl, FetchFields wanted) {
+    Stamp stamp = ofRevisit(warc, head, isOfOtherUrl);
+    return wanted.isWhole() ? stating(stamp, wanted.statementOf(head)) : stamp;
+  }
+
+  /** Gives each validator once for each statement, mixed with it unless that is empty. */
+  private static Stamp stating(Stamp stamp, String... statements) {
+    return stamp.withValidators(
+        Stream.of(statements)
+            .distinct()
+            .mapToLong(it -> it.isEmpty() ? 0 : validator(it, 0))
+            .flatMap(mix -> LongStream.of(stamp.validators()).map(it -> it ^ mix))
+            .toArray());
+  }
+
+  private static Stamp ofRevisit(MessageHeaders warc, Head head, boolean isOfOtherUrl) {
     boolean isPage = WarcCapture.HTML.contains(WarcCapture.mediaType(head.headers()));
     // A 304 may have a server's default type, and the digest of its own empty body.
     boolean isFull = head.status() == 200;

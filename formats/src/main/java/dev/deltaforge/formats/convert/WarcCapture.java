@@ -26,9 +26,10 @@ import org.netpreserve.jwarc.MessageHeaders;
  * @param reason why it is unchanged or has failed
  * @param head the HTTP header of a fetch that gives a line
  * @param html the page, in valid UTF-8
+ * @param body the answer's bytes, if the input wants them
  */
 @SuppressWarnings("ArrayRecordComponent") // Captures are never compared.
-record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
+record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body) {
   enum Kind {
     PAGE,
     /** A definite answer that is no page, such as a 404, a redirect or an image. */
@@ -114,11 +115,15 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
   }
 
   private WarcCapture(Kind kind, String reason) {
-    this(kind, reason, Head.NONE, null);
+    this(kind, reason, Head.NONE);
+  }
+
+  private WarcCapture(Kind kind, String reason, Head head) {
+    this(kind, reason, head, null, null);
   }
 
   private static WarcCapture revisit(Head head) {
-    return new WarcCapture(Kind.UNCHANGED, "a revisit record", head, null);
+    return new WarcCapture(Kind.UNCHANGED, "a revisit record", head);
   }
 
   /**
@@ -137,14 +142,15 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
    * Reads a record whose URL is on the web. Only damage to the archive itself throws, or {@code
    * outgrow}, which is told its size before a large page is taken into memory.
    */
-  static WarcCapture of(WarcRecord record, String url, LongConsumer outgrow, BlockCheck check)
+  static WarcCapture of(
+      WarcRecord record, String url, FetchFields wanted, LongConsumer outgrow, BlockCheck check)
       throws IOException {
     return switch (record.headers().first("WARC-Type").orElse("")) {
-      case "response" -> ofResponse(record, url, false, outgrow, check);
-      case "revisit" -> ofResponse(record, url, true, outgrow, check);
+      case "response" -> ofResponse(record, url, false, wanted, outgrow, check);
+      case "revisit" -> ofResponse(record, url, true, wanted, outgrow, check);
       case "resource" ->
           HTML.contains(mediaType(record.headers()))
-              ? ofResponse(record, url, false, outgrow, check)
+              ? ofResponse(record, url, false, wanted, outgrow, check)
               : SILENT;
       default -> SILENT;
     };
@@ -158,9 +164,14 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
   }
 
   private static WarcCapture ofResponse(
-      WarcRecord record, String url, boolean isRevisit, LongConsumer outgrow, BlockCheck check)
+      WarcRecord record,
+      String url,
+      boolean isRevisit,
+      FetchFields wanted,
+      LongConsumer outgrow,
+      BlockCheck check)
       throws IOException {
-    byte[] block = blockOf(record, outgrow);
+    byte[] block = blockOf(record, wanted, outgrow);
     check.begin(block);
     // The response is in memory now, so whatever fails from here on is the web server's fault.
     try {
@@ -168,14 +179,15 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
       int status = head.status();
       String type = mediaType(head.headers());
       Optional<String> detour = Detours.reasonOf(head, url);
+      boolean isPage = !hasNoPage(status, type);
       if (status == 304) {
-        return new WarcCapture(Kind.UNCHANGED, "status 304", head, null);
+        return new WarcCapture(Kind.UNCHANGED, "status 304", head);
       } else if (detour.isPresent()) {
-        return new WarcCapture(Kind.FAILED, detour.get(), head, null);
-      } else if (hasNoPage(status, type)) {
-        return new WarcCapture(Kind.GONE, "", head, null);
-      } else if (status != 200) {
+        return new WarcCapture(Kind.FAILED, detour.get(), head);
+      } else if (isPage ? status != 200 : status == 206 && wanted.isWhole()) {
         return failed("status " + status);
+      } else if (!isPage && !wanted.hasBody()) {
+        return new WarcCapture(Kind.GONE, "", head);
       } else if (isRevisit) {
         return revisit(head);
       } else if (type.isEmpty() && block.length < record.body().size()) {
@@ -185,7 +197,16 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
         return failed("it is too large, truncated or in segments");
       }
       byte[] body = bodyOf(block, head, isCapped(record.headers()), outgrow);
-      if (type.isEmpty() && !UNTYPED_HTML.matcher(ContentEncoding.startOf(body, 0)).lookingAt()) {
+      Optional<String> doubt =
+          status == 200
+              ? new HttpBody(block, head.end(), head.headers(), false).doubt(body.length)
+              : Optional.empty();
+      if (!isPage) {
+        return doubt
+            .map(WarcCapture::failed)
+            .orElse(new WarcCapture(Kind.GONE, "", head, null, body));
+      } else if (type.isEmpty()
+          && !UNTYPED_HTML.matcher(ContentEncoding.startOf(body, 0)).lookingAt()) {
         return failed("it has no Content-Type");
       }
       byte[] html =
@@ -199,11 +220,8 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
       } else if (html.length > body.length && body.length > FieldChunker.LARGE_RECORD) {
         outgrow.accept(html.length);
       }
-      WarcCapture page = new WarcCapture(Kind.PAGE, "", head, html);
-      return new HttpBody(block, head.end(), head.headers(), false)
-          .doubt(body.length)
-          .map(WarcCapture::failed)
-          .orElse(page);
+      WarcCapture page = new WarcCapture(Kind.PAGE, "", head, html, wanted.hasBody() ? body : null);
+      return doubt.map(WarcCapture::failed).orElse(page);
     } catch (DeltaForgeException ours) {
       // A timeout in waiting for memory is no fault of the page, which must not be skipped.
       throw ours;
@@ -216,17 +234,18 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
   }
 
   /**
-   * Reads one byte more than a response may have, at most. Of a large one that is no page, such as
-   * a video, or that says it is too large, it reads only the start.
+   * Reads one byte more than a response may have, at most. Of a large one that is not wanted, such
+   * as a video, or that says it is too large, it reads only the start.
    */
-  private static byte[] blockOf(WarcRecord record, LongConsumer outgrow) throws IOException {
+  private static byte[] blockOf(WarcRecord record, FetchFields wanted, LongConsumer outgrow)
+      throws IOException {
     long size = record.body().size();
     if (size > LARGEST_TRUSTED_SIZE) {
       InputStream body = record.body().stream();
       byte[] start = body.readNBytes(FieldChunker.LARGE_RECORD);
       if (start.length < FieldChunker.LARGE_RECORD
           || size > LARGEST_RESPONSE
-          || !startsPage(record, start)) {
+          || !(wanted.hasBody() || startsPage(record, start))) {
         return start;
       }
       outgrow.accept(size);

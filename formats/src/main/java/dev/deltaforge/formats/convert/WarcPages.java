@@ -20,8 +20,9 @@ import org.netpreserve.jwarc.MessageHeaders;
 /**
  * Reads a web archive. A {@link WarcCapture} that holds a page becomes a {@code url} and its {@code
  * html}, any other definite answer becomes a delete, and a revisit record or a 304 becomes a touch.
- * Each has {@linkplain FetchStamps its fetch's stamp}. All else is skipped. Damage to the archive
- * itself fails.
+ * An input that takes {@linkplain FetchFields whole fetches} gets a record for either answer. Each
+ * has {@linkplain FetchStamps its fetch's stamp}. All else is skipped. Damage to the archive itself
+ * fails.
  */
 public final class WarcPages implements FieldChunker.Records {
   private static final int LONGEST_URL = 1 << 20;
@@ -39,6 +40,7 @@ public final class WarcPages implements FieldChunker.Records {
 
   private final LongConsumer gather;
   private final String deleteMarker;
+  private final FetchFields wanted;
   private final Consumer<SkippedRecords> onSkipped;
   private final HeapLimits limits;
   private InputStream in;
@@ -101,9 +103,11 @@ public final class WarcPages implements FieldChunker.Records {
       InputStream in,
       LongConsumer gather,
       String deleteMarker,
+      FetchFields wanted,
       Consumer<SkippedRecords> onSkipped,
       HeapLimits limits) {
     this.limits = limits;
+    this.wanted = wanted;
     this.in = in;
     this.gather = gather;
     this.deleteMarker = deleteMarker;
@@ -236,7 +240,7 @@ public final class WarcPages implements FieldChunker.Records {
           gather.accept(size + READ_AHEAD);
           outgrow.run();
         };
-    WarcCapture capture = WarcCapture.of(record, url, outgrowOnceArrived, check);
+    WarcCapture capture = WarcCapture.of(record, url, wanted, outgrowOnceArrived, check);
     check.finish();
     boolean hasUrl = urls.size() == 1 && key.size() <= LONGEST_URL;
     // The library has replaced the bytes, so several URLs would have this one key.
@@ -267,18 +271,23 @@ public final class WarcPages implements FieldChunker.Records {
     }
     MessageHeaders warc = record.headers();
     return switch (capture.kind()) {
-      case PAGE ->
-          List.of(
-              key.stamped(FetchStamps.ofAnswer(warc, capture)),
-              NamedValue.ofText("html", capture.html()));
-      case GONE ->
-          List.of(
-              key.stamped(FetchStamps.ofAnswer(warc, capture)), NamedValue.ofTrue(deleteMarker));
+      case PAGE, GONE -> {
+        NamedValue stamped = key.stamped(FetchStamps.ofAnswer(warc, capture, wanted));
+        if (wanted.isWhole()) {
+          yield wanted.recordOf(stamped, capture);
+        }
+        yield List.of(
+            stamped,
+            capture.kind() == WarcCapture.Kind.PAGE
+                ? NamedValue.ofText("html", capture.html())
+                : NamedValue.ofTrue(deleteMarker));
+      }
       case UNCHANGED -> {
         onSkipped.accept(SkippedRecords.ofUnchanged(capture.reason(), url));
         boolean isOfOtherUrl =
             !urlsIn(record, "WARC-Refers-To-Target-URI").stream().allMatch(url::equals);
-        yield List.of(key.stamped(FetchStamps.ofRevisit(warc, capture.head(), isOfOtherUrl)));
+        yield List.of(
+            key.stamped(FetchStamps.ofRevisit(warc, capture.head(), isOfOtherUrl, wanted)));
       }
       case FAILED -> {
         onSkipped.accept(SkippedRecords.ofFailed(capture.reason(), url));

@@ -31,7 +31,7 @@ public final class FieldReader extends RecordReader {
   public boolean next() {
     while (line < records.size()) {
       record = records.get(line++);
-      if (record.size() > 1 && record.get(1).isText()) {
+      if (record.size() > 1 && !record.get(1).isDeleteMarker()) {
         object.read(withOrderField());
         return true;
       } else if (!record.isEmpty() && readsKey()) {

@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.json;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.Stamp;
@@ -14,10 +15,12 @@ public final class NamedValue {
   private static final byte[] QUOTE = "\"\n".getBytes(US_ASCII);
 
   private final String name;
+  private final byte[] json;
   private final byte[] text;
   private final Stamp stamp;
 
-  private NamedValue(String name, byte[] text, Stamp stamp) {
+  private NamedValue(String name, byte[] json, byte[] text, Stamp stamp) {
+    this.json = json;
     this.stamp = stamp;
     this.name = name;
     this.text = text;
@@ -25,11 +28,17 @@ public final class NamedValue {
 
   /** Takes over {@code utf8}, which must be valid: nothing checks it again. */
   public static NamedValue ofText(String name, byte[] utf8) {
-    return new NamedValue(name, utf8, Stamp.NONE);
+    return new NamedValue(name, QUOTE, utf8, Stamp.NONE);
   }
 
   public static NamedValue ofTrue(String name) {
-    return new NamedValue(name, null, Stamp.NONE);
+    return new NamedValue(name, TRUE, null, Stamp.NONE);
+  }
+
+  /** Takes a short value in JSON. */
+  public static NamedValue ofJson(String name, String json) {
+    return new NamedValue(
+        name, (json + "\n".repeat(1 + LineReader.PADDING)).getBytes(UTF_8), null, Stamp.NONE);
   }
 
   /**
@@ -37,20 +46,20 @@ public final class NamedValue {
    * line is a touch.
    */
   public NamedValue stamped(Stamp lineStamp) {
-    return new NamedValue(name, text, lineStamp);
+    return new NamedValue(name, json, text, lineStamp);
   }
 
   Stamp stamp() {
     return stamp;
   }
 
-  boolean isText() {
-    return text != null;
+  boolean isDeleteMarker() {
+    return json == TRUE;
   }
 
   /** Returns how many bytes its value holds in memory. */
   public int size() {
-    return text == null ? 0 : text.length;
+    return text == null ? json.length : text.length;
   }
 
   String name() {
@@ -60,9 +69,9 @@ public final class NamedValue {
   /** An encoder sees that a string comes next, and gets the text when it asks for that string. */
   JsonScanner open() {
     if (text == null) {
-      return new JsonScanner(TRUE);
+      return new JsonScanner(json);
     }
-    return new JsonScanner(QUOTE) {
+    return new JsonScanner(json) {
       @Override
       void string(RowWriter out) {
         if (out != null) {

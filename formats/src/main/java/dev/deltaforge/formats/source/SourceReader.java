@@ -8,6 +8,7 @@ import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.formats.convert.Columns;
 import dev.deltaforge.formats.convert.CsvDeclarations;
 import dev.deltaforge.formats.convert.CsvLines;
+import dev.deltaforge.formats.convert.FetchFields;
 import dev.deltaforge.formats.convert.ParquetLines;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.convert.WarcPages;
@@ -97,7 +98,14 @@ public final class SourceReader implements Closeable {
       }
       case WARC ->
           new FieldChunker(
-              () -> new WarcPages(bytes, source::gather, input.deleteMarker(), onSkipped, limits),
+              () ->
+                  new WarcPages(
+                      bytes,
+                      source::gather,
+                      input.deleteMarker(),
+                      FetchFields.of(input.shape(), schema.current(), warnings),
+                      onSkipped,
+                      limits),
               buffers,
               borrower);
       case PARQUET ->

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.formats.convert.Columns;
+import dev.deltaforge.formats.convert.FetchFields;
 import dev.deltaforge.formats.convert.ParquetLines;
 import dev.deltaforge.formats.convert.WarcPages;
 import dev.deltaforge.formats.parse.HelperThreads;
@@ -135,7 +136,13 @@ class HeapLimitsTest extends SiteTest {
             .formatted(response.length(), response);
 
     try (var pages =
-        new WarcPages(stream(record), bytes -> {}, "deleted", skipped -> {}, buffers.limits())) {
+        new WarcPages(
+            stream(record),
+            bytes -> {},
+            "deleted",
+            FetchFields.PAGES,
+            skipped -> {},
+            buffers.limits())) {
       assertThatThrownBy(() -> pages.next(() -> {})).hasMessageContaining("larger heap");
     }
   }

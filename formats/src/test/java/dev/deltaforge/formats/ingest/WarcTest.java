@@ -18,6 +18,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.convert.FetchFields;
 import dev.deltaforge.formats.convert.WarcPages;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.json.NamedValue;
@@ -839,7 +840,14 @@ class WarcTest extends SiteTest {
 
   private static Chunk firstChunk(InputStream archive, BufferPool buffers) {
     return new FieldChunker(
-            () -> new WarcPages(archive, bytes -> {}, "deleted", onSkipped -> {}, buffers.limits()),
+            () ->
+                new WarcPages(
+                    archive,
+                    bytes -> {},
+                    "deleted",
+                    FetchFields.PAGES,
+                    onSkipped -> {},
+                    buffers.limits()),
             buffers)
         .next(16);
   }
