@@ -86,6 +86,8 @@
       <regexpmapper from="(.*)/" to="deltaforge-\1/${version}/deltaforge-\1-${version}.pom"/>
     </copy>
     <copy file="${dist}/../pom.xml" tofile="${group}/deltaforge/${version}/deltaforge-${version}.pom"/>
+    <zip basedir="${dist}/../examples/src/main/java"
+        destfile="${group}/deltaforge-examples/${version}/deltaforge-examples-${version}-sources.jar"/>
     <checksum algorithm="SHA-1" fileext=".sha1"><fileset dir="${group}"/></checksum>
     <delete dir="${staged}"/>
     <touch file="${dist}/target/maven.built"/>

@@ -28,6 +28,11 @@
       <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-connect</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-examples</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 
   <build>

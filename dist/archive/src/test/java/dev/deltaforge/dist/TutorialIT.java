@@ -81,6 +81,48 @@ class TutorialIT {
         .contains("Tests run: 3, Failures: 0, Errors: 0, Skipped: 0");
   }
 
+  @Test
+  void aProjectOnWebindexParsesNoPageAgainAfterAnEdit() throws Exception {
+    var unused = new Product(folder);
+    String script =
+        """
+        PATH=$DELTAFORGE:$PATH
+        deltaforge generate --pages 300 --out crawl
+        deltaforge new index --from webindex
+        unzip -l index/maven/dev/deltaforge/deltaforge-examples/*/*-sources.jar | grep WebIndex.java
+        (cd index && mvn -q package)
+        deltaforge init store --pipeline webindex
+        deltaforge submit store crawl/000-build
+        deltaforge run store
+        deltaforge export store --out before
+        deltaforge deploy store --pipeline com.example.Index --jar index/target/index-1.jar
+        deltaforge run store
+        deltaforge export store --out after
+        for table in inlinks pages domain_terms domains; do
+          test -n "$(cat before/$table/*.jsonl)"
+          diff <(sort before/$table/*.jsonl) <(sort after/$table/*.jsonl)
+        done
+        sed -i 's/page.title()/page.title().toUpperCase(java.util.Locale.ROOT)/' index/src/main/java/*/*/Index.java
+        (cd index && mvn -q package -DskipTests)
+        deltaforge deploy store --jar index/target/index-1.jar --dry-run --json > plan.json
+        deltaforge deploy store --jar index/target/index-1.jar
+        deltaforge run store
+        deltaforge verify store
+        """;
+    ProcessBuilder shell = new ProcessBuilder("bash", "-euxc", script).directory(folder.toFile());
+    isolate(shell.environment());
+    try {
+      Product.outcomeOf(shell, folder).text();
+    } finally {
+      Product.system("find", folder.resolve("repository"), "-type", "l", "-delete");
+    }
+
+    assertThat(folder.resolve("plan.json"))
+        .content()
+        .contains("parsed pages")
+        .doesNotContain("remap");
+  }
+
   /** Gives the reader the unpacked archive, and a Maven repository that has nothing of ours. */
   private void isolate(Map<String, String> environment) throws IOException {
     Path repository = folder.resolve("repository");

@@ -9,18 +9,19 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.input.ReplacesSurrogates;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** The first module of {@link WebIndex}, and nearly all of its cost: it parses the pages. */
 public final class Extraction implements JobModule<Counts> {
+  /** A record of the input. */
   @CaseSensitive
   @ReplacesSurrogates
-  record Fetched(String url, Utf8 html) {}
+  public record Fetched(String url, Utf8 html) {}
 
   @Override
   public Counts define(Pipeline pipeline) {
     // Stage 1: extract. A page goes no further than the first map if that gives what it did before.
-    Input<Fetched> crawl =
-        Input.of("crawl", Fetched.class, "url").checkingKeys(Extraction::checkUrl);
+    Input<Fetched> crawl = input();
     if (ignoresNoise(pipeline)) {
       // An extract also hides the tokens that some sites put in the fragments of their links.
       var extracts = crawl.readAs(Extract.class, page -> Extract.of(page.url(), page.html()));
@@ -32,6 +33,18 @@ public final class Extraction implements JobModule<Counts> {
             .map(Page.Parsed.class, fetched -> Page.Parsed.of(fetched.url(), fetched.html()))
             .map(Page.class, Page.Parsed::page);
     return Counts.of(pipeline, pages);
+  }
+
+  static Input<Fetched> input() {
+    return Input.of("crawl", Fetched.class, "url").checkingKeys(Extraction::checkUrl);
+  }
+
+  /** Parses each record, and lets the store drop noise if the parameter says so. */
+  static <T extends Record, R> Rows<R> read(
+      Pipeline pipeline, Input<T> input, Class<R> result, Function<T, R> parser) {
+    return ignoresNoise(pipeline)
+        ? pipeline.input(input.readAs(result, parser))
+        : pipeline.input(input).map(result, parser);
   }
 
   private static boolean ignoresNoise(Pipeline pipeline) {

@@ -37,10 +37,16 @@ public record Page(String domain, List<String> terms, List<Link> links) {
 
   /** The links must be in normal form, with one for each target. */
   static Page of(Extract read) {
-    String source = read.url();
-    String domain = Domains.of(source);
+    String domain = Domains.of(read.url());
+    // Several steps read a page, and would each get a copy of a list that they could change.
+    return new Page(
+        domain,
+        Collections.unmodifiableList(Terms.of(read.text())),
+        Collections.unmodifiableList(linksOf(read.url(), domain, read.links())));
+  }
+
+  static List<Link> linksOf(String source, String domain, List<Extract.Outlink> anchors) {
     String self = normalForm(source);
-    List<Extract.Outlink> anchors = read.links();
     // A target that starts like the page up to its path has the same host, and needs no lookup.
     String origin = self.substring(0, self.indexOf('/', self.indexOf("//") + 2) + 1);
     String domainOfOrigin = self.equals(source) ? domain : Domains.of(self);
@@ -52,11 +58,7 @@ public record Page(String domain, List<String> terms, List<Link> links) {
           new Link(
               source, domain, target, targetDomain, link.anchor(), PAGE_WEIGHT / anchors.size()));
     }
-    // Several steps read a page, and would each get a copy of a list that they could change.
-    return new Page(
-        domain,
-        Collections.unmodifiableList(Terms.of(read.text())),
-        Collections.unmodifiableList(links));
+    return links;
   }
 
   static String normalForm(String source) {

@@ -23,6 +23,12 @@ public final class WebIndex implements Job {
     pipeline.output("domains", domains(counts, topPages, topTerms), "domain");
   }
 
+  /** Publishes the four tables of these pages, in a job that has more to do with them. */
+  public static void publish(Pipeline pipeline, Rows<Page> pages) {
+    Counts counts = Counts.of(pipeline, pages);
+    pipeline.output("domains", domains(counts, TopPages.of(counts), TopTerms.of(counts)), "domain");
+  }
+
   static Rows<Domain> domains(
       Counts counts, Keyed<String, List<TopPage>> topPages, Keyed<String, List<TopTerm>> topTerms) {
     Tally none = new Tally(0, 0);

@@ -35,6 +35,11 @@ final class Tokenizer extends Characters {
     return tree.finish();
   }
 
+  /** Must follow {@link #read}. */
+  Head head() {
+    return tree.head(html);
+  }
+
   private void readToken() {
     if (html[at] != '<' || !is(html[at + 1], MARKUP)) {
       readText();

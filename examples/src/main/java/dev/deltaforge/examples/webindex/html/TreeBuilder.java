@@ -53,6 +53,10 @@ final class TreeBuilder {
     return Text.of(root, base.isEmpty() ? url : base);
   }
 
+  Head head(byte[] html) {
+    return Head.of(root, html, base.isEmpty() ? url : base);
+  }
+
   boolean isInForeignContent() {
     return foreign.apply();
   }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -113,6 +114,32 @@ class HtmlTest {
   }
 
   @Test
+  void headsReadAsInJsoupWhereverTheirTagsStand() {
+    NearlyTidyPages pages = new NearlyTidyPages(7);
+    Random random = new Random(7);
+    List<String> tags =
+        List.of(
+            "<title> a &amp;\n b</title>",
+            "<link rel='x Canonical' href=../c>",
+            "<link href='d?&copy=1' rel=c&#97;nonical />",
+            "<link rel=canonical>",
+            "<base href=//b.com/e/f/>",
+            "<META content=noindex NAME=Robots>");
+    int withHead = 0;
+    for (int i = 0; i < 4 * CASES; i++) {
+      StringBuilder html = new StringBuilder(pages.next());
+      for (int added = 0; added < 4; added++) {
+        int at = html.indexOf("<", random.nextInt(1 + random.nextInt(1 + html.length())));
+        html.insert(Math.max(0, at), tags.get(random.nextInt(tags.size())));
+      }
+      if (isSupportedAndReadRightly(html.toString())) {
+        withHead += Head.read(Utf8.of(html.toString()), URL).head().canonical().isPresent() ? 1 : 0;
+      }
+    }
+    assertThat(withHead).as("pages with a canonical link").isGreaterThan(CASES / 10);
+  }
+
+  @Test
   void whateverIsSupportedReadsAsInJsoup() {
     NearlyTidyPages pages = new NearlyTidyPages(6);
     for (int i = 0; i < 2 * CASES; i++) {
@@ -151,6 +178,9 @@ class HtmlTest {
     Optional<Html> quick = Html.readQuickly(page, URL);
     quick.ifPresent(
         read -> assertThat(read).as("%s", html).isEqualTo(Html.askJsoup(page.toString(), URL)));
+    Head.readQuickly(page, URL)
+        .ifPresent(
+            read -> assertThat(read).as("%s", html).isEqualTo(Head.askJsoup(page.toString(), URL)));
     return quick.isPresent();
   }
 }

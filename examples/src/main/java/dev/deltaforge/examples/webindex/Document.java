@@ -1,0 +1,79 @@
+package dev.deltaforge.examples.webindex;
+
+import dev.deltaforge.api.codec.Utf8;
+import dev.deltaforge.examples.webindex.Extract.Outlink;
+import dev.deltaforge.examples.webindex.html.Head;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A parsed page.
+ *
+ * @param url as the crawl spells it
+ * @param canonical where its canonical link leads, in normal form, unless that is the page itself
+ * @param noindex whether a {@code <meta name=robots>} or an {@code X-Robots-Tag} tells every robot
+ *     not to index it
+ * @param nofollow whether they tell every robot not to follow its links
+ * @param links one for each other target, in normal form, but none with {@code rel=nofollow}
+ */
+public record Document(
+    String url,
+    String title,
+    String text,
+    Optional<String> canonical,
+    boolean noindex,
+    boolean nofollow,
+    List<Outlink> links) {
+  /** Any other word before a colon names the robot that the rest is meant for. */
+  private static final Set<String> RULES_WITH_VALUES =
+      Set.of("max-snippet", "max-image-preview", "max-video-preview", "unavailable_after");
+
+  /**
+   * Parses the page at {@code url}, which must have a normal form.
+   *
+   * @param robotsTags the values of its {@code X-Robots-Tag} headers
+   */
+  public static Document parse(String url, Utf8 html, List<String> robotsTags) {
+    String source = Surrogates.mend(url);
+    Head.Page page = Head.read(html, source);
+    Extract extract = Extract.of(source, page.html());
+    Set<String> rules = new HashSet<>();
+    robotsTags.forEach(tag -> addRules(tag, rules));
+    page.head().robots().forEach(content -> addRules(content, rules));
+    return new Document(
+        source,
+        Surrogates.mend(page.head().title()),
+        Surrogates.mend(extract.text()),
+        page.head()
+            .canonical()
+            .flatMap(link -> new Targets(link.base()).of(link.href()))
+            .filter(target -> !target.equals(Page.normalForm(source))),
+        rules.contains("noindex") || rules.contains("none"),
+        rules.contains("nofollow") || rules.contains("none"),
+        extract.links());
+  }
+
+  /** Returns its URL in the normal form that links have. */
+  public String address() {
+    return Page.normalForm(url);
+  }
+
+  /** Returns its terms and weighted links, as the four tables count them. */
+  public Page page() {
+    return Page.of(new Extract(url, text, links));
+  }
+
+  private static void addRules(String list, Set<String> rules) {
+    for (String rule : list.toLowerCase(Locale.ROOT).split(",", -1)) {
+      String[] parts = rule.split(":", 2);
+      if (parts.length == 1) {
+        rules.addAll(List.of(rule.trim().split("\\s+", -1)));
+      } else if (!RULES_WITH_VALUES.contains(parts[0].trim()) && !parts[0].trim().contains(" ")) {
+        return;
+      }
+    }
+  }
+}
