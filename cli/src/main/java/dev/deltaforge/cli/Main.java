@@ -31,6 +31,7 @@ import dev.deltaforge.cli.command.read.ExplainCommand;
 import dev.deltaforge.cli.command.read.ExportCommand;
 import dev.deltaforge.cli.command.read.GetCommand;
 import dev.deltaforge.cli.command.read.HistoryCommand;
+import dev.deltaforge.cli.command.read.LogCommand;
 import dev.deltaforge.cli.command.read.SchemaCommand;
 import dev.deltaforge.cli.command.read.StatusCommand;
 import dev.deltaforge.cli.command.read.VerifyCommand;
@@ -66,6 +67,7 @@ public final class Main {
           CancelCommand.class,
           StatusCommand.class,
           HistoryCommand.class,
+          LogCommand.class,
           BatchesCommand.class,
           RollbackCommand.class,
           ApproveCommand.class,

@@ -74,6 +74,98 @@ abstract class TargetContract {
   }
 
   @Test
+  void logShowsEachChangeOfARowWithItsBatchesAndFiles() throws IOException {
+    json("submit", target, book.batch("a", "red fox"), "--id", "first");
+    json("run", target);
+    json("submit", target, book.batch("b", "hen"));
+    json("run", target);
+    Path watched = Files.createDirectory(folder.resolve("watched"));
+    Path file = Files.move(book.batch("c", "red"), watched.resolve("monday.jsonl"));
+    json("source", "add", target, "in", "--from", watched);
+    json("source", "sync", target, "in");
+    assertThat(json("batches", target).at("/batches/0/files/names/0").asText())
+        .isEqualTo("" + file);
+    json("run", target);
+    Jars.tally(book.jar, "new-");
+    json("deploy", book.store, "--jar", book.jar, "--wait");
+
+    JsonNode log = json("log", target, "words", "red");
+
+    assertThat(log.get("entries").findValuesAsText("version")).containsExactly("4", "3", "1");
+    assertThat(log.at("/entries/0/job").asText()).startsWith("com.example.Tally");
+    assertThat(log.at("/entries/1/changes"))
+        .containsExactly(change("-", "red", 1), change("+", "red", 2));
+    assertThat(run("log", target, "words", "red").succeeded().out())
+        .contains("a new deployment", "monday.jsonl", "batch first");
+    assertThat(run("batches", target).out()).contains("monday.jsonl");
+    assertThat(run("log", target, "words", "red", "--limit", 2).out())
+        .contains("--before 3")
+        .doesNotContain("batch first");
+    assertThat(json("log", target, "words", "red", "--before", 3).get("entries")).hasSize(1);
+    assertThat(run("log", target, "words", "owl").out()).contains("No version has had");
+    run("log", target, "wrds", "red").failed(2, "words");
+    json("clean", target, "--keep", 2, "--keep-for", "0");
+    assertThat(run("log", target, "words", "red").out())
+        .contains("Version 4", "no longer has the changes up to version 3");
+  }
+
+  @Test
+  void aHeldDeploymentShowsItsRowsAndGoesLiveOnlyOnceApproved() throws IOException {
+    Jars.tally(book.jar, "new-");
+    run("deploy", book.store, "--jar", book.jar, "--hold").failed(2, "nothing to compare");
+    json("submit", target, book.batch("a", "red fox"));
+    json("run", target);
+    json("submit", target, book.batch("b", "hen"));
+    run("changes", target, "words", "--to", "candidate").failed(2, "No deployment is held");
+
+    JsonNode hold = json("deploy", book.store, "--jar", book.jar, "--hold", "--wait").get("hold");
+
+    assertThat(hold.toString()).contains("'words' (2 rows to 2)");
+    while (json("status", target).get("holds") == null) {
+      Thread.onSpinWait();
+    }
+    assertThat(run("changes", target, "words", "--to", "candidate").lines())
+        .containsExactlyInAnyOrder(
+            change("-", "red", 1),
+            change("-", "fox", 1),
+            change("+", "new-red", 1),
+            change("+", "new-fox", 1));
+    assertThat(run("changes", target, "words", "new-red", "--to", "candidate").lines())
+        .containsExactly(change("+", "new-red", 1));
+    json("run", target);
+    assertThat(json("get", target, "words").findValuesAsText("word"))
+        .containsExactlyInAnyOrder("red", "fox", "hen");
+    assertThat(run("status", target, "--check"))
+        .satisfies(it -> assertThat(it.code()).isOne())
+        .satisfies(it -> assertThat(it.err()).contains("deployment 2 is held"));
+
+    json("approve", target, "--hold", hold.get("id").asText());
+    do {
+      json("run", target);
+    } while (json("status", target).has("deployment"));
+
+    assertThat(json("get", target, "words").findValuesAsText("word"))
+        .containsExactlyInAnyOrder("new-red", "new-fox", "new-hen");
+    assertThat(json("status", target, "--check").get("problems")).isEmpty();
+    assertThat(json("verify", target).get("ok").asBoolean()).isTrue();
+  }
+
+  @Test
+  void aFailedBuildOrRunFailsTheWaitAndTheCheck() throws IOException {
+    json("submit", target, book.batch("a", "red fox"));
+    json("run", target);
+    Jars.tallyThatFailsOn(book.jar, "fox");
+
+    assertThat(run("deploy", book.store, "--jar", book.jar, "--wait").code()).isOne();
+    json("submit", target, book.batch("b", "boom"));
+    assertThat(run("run", target).code()).isOne();
+
+    assertThat(run("status", target, "--check", "--json").json().get("problems"))
+        .hasToString("[\"the last run failed\",\"the build of deployment 2 failed\"]");
+    run("status", target).succeeded();
+  }
+
+  @Test
   void aGlobalAggregateIsATableWithoutAKey() throws IOException {
     String total =
         """
@@ -386,7 +478,7 @@ abstract class TargetContract {
     assertThat(publish(book.batch("culprit", null)).get("mode").asText()).isEqualTo("incremental");
     assertThat(statusWithoutSample()).isEqualTo(status(2, 3, 3));
     assertThat(json("status", target).at("/sample/round_runs").asInt()).isEqualTo(2);
-    assertThat(run("status", target).out()).contains("reaches every record in about 2 runs");
+    assertThat(run("status", target).out()).contains("A pass over all takes about 2 runs");
     book.assertExact();
   }
 

@@ -45,6 +45,10 @@ record ChangeFeed(Failover servers, String table) {
             .withHeader("Accept-Encoding", "gzip"));
   }
 
+  Step toCandidate(List<String> key) throws IOException {
+    return fetch(new Request("GET", "/v1/tables/%s/candidate", table).withEach("key", key));
+  }
+
   private Request request(long from, String fromId, long to) {
     return new Request("GET", "/v1/tables/%s/changes", table)
         .with("from", from)

@@ -25,6 +25,7 @@ import dev.deltaforge.protocol.QuarantineList;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.RolledBack;
+import dev.deltaforge.protocol.RowLog;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
@@ -455,6 +456,18 @@ public final class Client implements Service {
       throws IOException {
     return seen(
         new ChangeFeed(servers, table).upserts(fields, from, fromId, to).copyTo(out), it -> to);
+  }
+
+  @Override
+  public void candidateChanges(String table, List<String> key, OutputStream out)
+      throws IOException {
+    new ChangeFeed(servers, table).toCandidate(key).copyTo(out);
+  }
+
+  @Override
+  public RowLog log(String table, List<String> key, long before, int limit) {
+    var request = new Request("GET", "/v1/tables/%s/log", table).withEach("key", key);
+    return servers.ask(request.with("before", before).with("limit", limit), RowLog.class);
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.deltaforge.protocol.QuarantineList;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.RolledBack;
+import dev.deltaforge.protocol.RowLog;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
@@ -112,6 +113,15 @@ public interface Service extends AutoCloseable {
   String upserts(
       String table, List<String> fields, long from, String fromId, long to, OutputStream out)
       throws IOException;
+
+  /**
+   * As {@link #changes}, from the live job's rows to those of the deployment that is held, on the
+   * same input.
+   */
+  void candidateChanges(String table, List<String> key, OutputStream out) throws IOException;
+
+  /** Returns the newest changes of the rows under a key, in the versions below {@code before}. */
+  RowLog log(String table, List<String> key, long before, int limit);
 
   /** Describes a table's fields with their types. */
   TableSchema schema(String table, long version);

@@ -33,6 +33,7 @@ import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
@@ -234,6 +235,7 @@ public final class NextVersion implements AutoCloseable {
     NoiseReport.addTo(saved, run, base, batches, result);
     LastBatchTimes.addTo(saved, base, batches, job.graph());
     SourcePoint.addTo(saved, base, batches);
+    SourceMove.addFilesTo(saved, batches);
     Version version =
         new Version(
             number,

@@ -12,6 +12,7 @@ import java.time.Instant;
  * @param toVersion the version that a rollback returns to
  * @param version the version that published it, while that is kept
  * @param received known, as are its {@code lines}, until clean-up shortens the log
+ * @param files those from which a source made it, while it is pending or its version is kept
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record BatchSummary(
@@ -23,4 +24,5 @@ public record BatchSummary(
     boolean pending,
     Long version,
     Instant received,
-    Long lines) {}
+    Long lines,
+    FileNames files) {}

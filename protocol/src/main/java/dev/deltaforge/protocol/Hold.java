@@ -21,6 +21,11 @@ public record Hold(
   /** How {@link #text} begins the command that approves it. */
   public static final String COMMAND = "deltaforge approve TARGET";
 
+  /** The finding on a deployment that was made with {@code --hold}. It is of no table. */
+  public static FailedCheck onRequest(String summary) {
+    return new FailedCheck("", 0, null, "", summary, List.of());
+  }
+
   /**
    * A table that failed its check.
    *
@@ -60,8 +65,19 @@ public record Hold(
         .collect(Collectors.joining("\n"));
   }
 
+  /** Returns whether {@code deploy --hold} is its only reason. */
+  public boolean waitsOnlyForReview() {
+    return checks.stream().allMatch(it -> it.table.isEmpty());
+  }
+
   /** Says what is held, why, and what to do. */
   public String text() {
+    if (waitsOnlyForReview()) {
+      return approved
+          ? "An operator has approved deployment %d, which will go live.".formatted(deployment)
+          : "Deployment %d is built, and waits for approval.\n%s\nSee its rows with `changes --to candidate`. Then cancel it, or: %s --hold %s"
+              .formatted(deployment, findings(), COMMAND, id);
+    }
     boolean isRun = deployment == null;
     String what =
         isRun ? "the batches up to input version " + inputVersion : "deployment " + deployment;

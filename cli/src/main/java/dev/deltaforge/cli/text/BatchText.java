@@ -13,7 +13,17 @@ public final class BatchText {
   private BatchText() {}
 
   public static String of(BatchList list) {
-    TextTable table = new TextTable(">batch", "id", "kind", "input", ">lines", "received", "state");
+    boolean hasFiles = list.batches().stream().anyMatch(it -> it.files() != null);
+    TextTable table =
+        new TextTable(
+            ">batch",
+            "id",
+            "kind",
+            "input",
+            ">lines",
+            "received",
+            "state",
+            hasFiles ? "files" : "");
     Instant now = Instant.now();
     for (BatchSummary batch : list.batches()) {
       table.add(
@@ -23,7 +33,8 @@ public final class BatchText {
           Objects.requireNonNullElse(batch.input(), "(all)"),
           Objects.requireNonNullElse(batch.lines(), ""),
           batch.received() == null ? "" : Words.ago(batch.received(), now),
-          state(batch));
+          state(batch),
+          batch.files() == null ? "" : batch.files().text(1));
     }
     long earlier = list.total() - list.batches().size();
     if (earlier == 0) {

@@ -15,12 +15,15 @@ import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.TaskCounts;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Collectors;
 
 /** The text for a run, for the history of runs, and for the status of a store. */
 public final class RunText {
   private static final int EXPLAINED_RUNS = 3;
   private static final String JOB_CHANGED = "the job changed: ";
+
+  private static final int COSTLIEST = 5;
 
   private RunText() {}
 
@@ -49,7 +52,16 @@ public final class RunText {
         took = "";
       }
     }
-    return table.toString();
+    List<RunReport.StepReport> all =
+        run.stages().stream().flatMap(it -> it.steps().stream()).toList();
+    if (all.size() <= 2 * COSTLIEST) {
+      return table.toString();
+    }
+    return all.stream()
+        .sorted(Comparator.comparingDouble(RunReport.StepReport::cpuS).reversed())
+        .limit(COSTLIEST)
+        .map(step -> "%s (%s)".formatted(Words.sanitize(step.name()), seconds(step.cpuS())))
+        .collect(Collectors.joining(", ", table + "The most CPU went to: ", "."));
   }
 
   public static String of(Status status) {

@@ -142,7 +142,7 @@ public final class CostModel {
   public String basis() {
     return saved.rebuild.runs() + saved.update.runs() == 0
         ? "by a first guess"
-        : "by %d full and %d incremental runs measured"
+        : "as estimated from %d full and %d incremental runs"
             .formatted(saved.rebuild.runs(), saved.update.runs());
   }
 

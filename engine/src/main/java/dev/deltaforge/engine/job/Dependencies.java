@@ -143,7 +143,8 @@ public final class Dependencies {
     List<String> names =
         changed.stream().flatMap(key -> describe(key).stream()).distinct().sorted().toList();
     if (names.isEmpty()) {
-      return Optional.of("something that it uses was removed, or something that it lists changed");
+      return Optional.of(
+          "a class or file that it used is missing, as when a jar is left out, or a folder that it listed has changed");
     }
     int shown = Math.min(MOST_NAMES, names.size());
     return Optional.of(

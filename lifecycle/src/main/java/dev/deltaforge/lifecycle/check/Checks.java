@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Judges a result by its job's {@link Check}s, before it is published. Sizes come from digests, so
@@ -74,7 +75,17 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
    * @param batches how many the result reflects beyond the base's
    */
   public RunResult enforce(RunResult result, int batches) {
-    if (job.graph().checks().isEmpty()) {
+    return enforce(result, batches, null);
+  }
+
+  /**
+   * As the other {@code enforce}, for a deployment that may have to wait for an approval anyway.
+   *
+   * @param candidate saves the result's tables for a preview, and returns the file; or null if only
+   *     the job's checks count
+   */
+  public RunResult enforce(RunResult result, int batches, Supplier<String> candidate) {
+    if (job.graph().checks().isEmpty() && candidate == null) {
       return result;
     }
     long inputVersion = base.inputVersion() + batches;
@@ -109,10 +120,38 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
         }
       }
     }
-    if (!failed.isEmpty()) {
-      throw hold(inputVersion, failed, approvals, shown);
+    if (candidate != null && approvals.entries().isEmpty()) {
+      failed.add(Hold.onRequest(summaryOf(tables)));
     }
-    return result.withState(PASSED.savedIn(result.state(), after));
+    if (!failed.isEmpty()) {
+      throw hold(
+          inputVersion, failed, approvals, shown, candidate == null ? null : candidate.get());
+    }
+    return job.graph().checks().isEmpty()
+        ? result
+        : result.withState(PASSED.savedIn(result.state(), after));
+  }
+
+  private String summaryOf(List<Table> tables) {
+    List<String> changes = new ArrayList<>();
+    for (Table table : tables) {
+      Optional<Table> old = named(table.name(), base.tables());
+      if (!old.equals(Optional.of(table))) {
+        long before = old.map(it -> it.digest().rows()).orElse(0L);
+        changes.add(
+            String.format(
+                Locale.ROOT,
+                "'%s' (%,d rows to %,d)",
+                table.name(),
+                before,
+                table.digest().rows()));
+      }
+    }
+    base.tables().stream()
+        .filter(old -> named(old.name(), tables).isEmpty())
+        .forEach(old -> changes.add("'" + old.name() + "' (removed)"));
+    return "Against version %d it changes %s."
+        .formatted(base.number(), changes.isEmpty() ? "no table" : String.join(", ", changes));
   }
 
   /** Returns what a version's checks have left for those of the next. */
@@ -173,7 +212,8 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
       long inputVersion,
       List<FailedCheck> failed,
       Approvals approvals,
-      Map<String, ShownRows> rows) {
+      Map<String, ShownRows> rows,
+      String candidate) {
     if (store.head().number() != base.number()) {
       return new DeltaForgeException(
           ErrorCode.LOST_RACE, "Another run published first. Nothing is lost: run again.");
@@ -200,7 +240,8 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
                     found,
                     accepted,
                     approvals.entries().size(),
-                    rows));
+                    rows,
+                    candidate));
     return new DeltaForgeException(ErrorCode.CHECK_FAILED, hold.text());
   }
 

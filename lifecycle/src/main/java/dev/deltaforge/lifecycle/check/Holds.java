@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.check;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -60,6 +61,7 @@ public record Holds(Store store) {
    *     hold
    * @param approvals how many open approvals the result was judged with
    * @param rows by a table's digest, the rows that its check found
+   * @param candidate the file that describes a held deployment's tables, or null
    */
   record Entry(
       long base,
@@ -68,14 +70,15 @@ public record Holds(Store store) {
       Hold hold,
       long accepted,
       int approvals,
-      Map<String, ShownRows> rows) {
+      Map<String, ShownRows> rows,
+      @JsonInclude(JsonInclude.Include.NON_NULL) String candidate) {
     Entry {
       accepted = Math.max(accepted, hold.inputVersion());
       rows = Objects.requireNonNullElse(rows, Map.of());
     }
 
     Entry with(Hold other, Map<String, ShownRows> otherRows) {
-      return new Entry(base, baseJob, job, other, accepted, approvals, otherRows);
+      return new Entry(base, baseJob, job, other, accepted, approvals, otherRows, candidate);
     }
 
     boolean isOf(Long deployment) {
@@ -167,6 +170,20 @@ public record Holds(Store store) {
       return Standing.FREE;
     }
     return head.inputVersion() > newest.hold.inputVersion() ? Standing.OUTDATED : Standing.HELD;
+  }
+
+  /** Returns whether an operator has approved any open hold of the deployment. */
+  public boolean hasApproval(long deployment, Version head) {
+    return surelyOpen(store.knownHolds(), head, deployment)
+        .anyMatch(it -> it.hold.approved() && it.isOf(deployment));
+  }
+
+  /** Returns the file that describes the tables of a deployment's newest hold. */
+  public Optional<String> candidateOf(long deployment, Version head) {
+    return open(store.knownHolds(), head)
+        .filter(it -> it.isOf(deployment))
+        .reduce((earlier, later) -> later)
+        .map(Entry::candidate);
   }
 
   /** Returns the approvals that count for a result of this job and input, after {@code base}. */

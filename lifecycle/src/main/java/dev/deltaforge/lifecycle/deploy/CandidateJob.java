@@ -47,6 +47,8 @@ import java.util.jar.JarFile;
 public final class CandidateJob {
   private static final String NAMES = "META-INF/deltaforge/jobs.properties";
 
+  private boolean isOnHold;
+
   private final JobOrigin origin;
   private final Map<BundleFile, byte[]> jars;
   private final String className;
@@ -124,6 +126,15 @@ public final class CandidateJob {
 
   InputFunctions inputFunctions() {
     return inputFunctions;
+  }
+
+  /** Says whether its cutover is to wait for an approval. */
+  void hold(boolean holds) {
+    isOnHold = holds;
+  }
+
+  boolean isOnHold() {
+    return isOnHold;
   }
 
   JobBinding binding() {

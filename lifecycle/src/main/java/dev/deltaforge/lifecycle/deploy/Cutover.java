@@ -90,6 +90,12 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
         if (e.code().blame() != ErrorCode.Blame.JOB) {
           branch.checkHeld();
         }
+        if (e.code() == ErrorCode.CHECK_FAILED
+            && new Deployments(store).isOnHold(request.deployment().getAsLong())) {
+          // Its operator is yet to look at the rows.
+          branch.linger();
+          throw e;
+        }
         // Slices that fill the disk would stop the old job too, and each retry renews their lease.
         if (e.code().isLasting()
             || e instanceof DiskFullException
@@ -126,7 +132,9 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
 
   private void build(Request request, ShadowBuild shadow, Branch branch) {
     Version base = branch.base();
-    if (request.takesPending()) {
+    // A preview must show what the new code changes, and not what pending batches do.
+    if (request.takesPending()
+        && !new Deployments(store).isOnHold(request.deployment().getAsLong())) {
       try {
         List<Batch> pending = store.batches(base.inputVersion(), store.accepted());
         // Only a run of the live job can keep the records of an input that it does not declare.

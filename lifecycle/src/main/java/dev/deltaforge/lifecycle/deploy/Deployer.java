@@ -110,6 +110,12 @@ public final class Deployer {
     return this;
   }
 
+  /** Says whether the built job is to wait for an approval, so that its rows can be seen first. */
+  public Deployer holding(boolean holds) {
+    candidate.hold(holds);
+    return this;
+  }
+
   /**
    * Returns the name of the live job, for a deployment of these jars that names none. Without jars
    * that must be a built-in job, since a store's own copies are not deployed again. Whoever leaves
@@ -178,6 +184,11 @@ public final class Deployer {
           State state = store.state(head.number());
           return new BackfillEstimate(BackfillPlan.of(job, state)).report(head, job);
         });
+  }
+
+  /** Returns the number of the deployment that one made by {@link #following} has got. */
+  public long number() {
+    return follows.orElseThrow() + 1;
   }
 
   public JobCode deployTo(Store store) {

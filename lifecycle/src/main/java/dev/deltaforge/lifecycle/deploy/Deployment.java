@@ -427,6 +427,7 @@ record Deployment(
    *     dropped.
    * @param claimed the version as which some process may be committing the cutover; or null. See
    *     {@link CutoverFence}
+   * @param onHold whether its cutover needs an approval, whatever its checks find
    */
   record Rollout(
       long number,
@@ -434,9 +435,10 @@ record Deployment(
       String job,
       Failure failure,
       List<Deployment> earlier,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Long claimed) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) Long claimed,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onHold) {
     /** The rollout of a store's first job, and of one that release 0.1 deployed. */
-    static final Rollout FIRST = new Rollout(1, Phase.LIVE, null, null, List.of(), null);
+    static final Rollout FIRST = new Rollout(1, Phase.LIVE, null, null, List.of(), null, false);
 
     private static final int REMEMBERED = 10;
 
@@ -461,7 +463,8 @@ record Deployment(
       }
       earlier.replaceAll(Deployment::asEarlier);
       long number = last.get().rollout().number + 1;
-      return new Rollout(number, waits ? Phase.BUILDING : Phase.LIVE, null, null, earlier, null);
+      return new Rollout(
+          number, waits ? Phase.BUILDING : Phase.LIVE, null, null, earlier, null, false);
     }
 
     static boolean waitsForBuild(Version head) {
@@ -485,23 +488,33 @@ record Deployment(
           job,
           next == Phase.LIVE ? null : failure,
           earlier,
-          next == Phase.BUILDING ? claimed : null);
+          next == Phase.BUILDING ? claimed : null,
+          onHold);
     }
 
     Rollout of(String identity) {
-      return new Rollout(number, phase, identity, failure, earlier, claimed);
+      return new Rollout(number, phase, identity, failure, earlier, claimed, onHold);
     }
 
     Rollout failedWith(Failure why) {
-      return new Rollout(number, phase, job, why, earlier, claimed);
+      return new Rollout(number, phase, job, why, earlier, claimed, onHold);
     }
 
     Rollout following(List<Deployment> others) {
-      return new Rollout(number, phase, job, failure, others, claimed);
+      return new Rollout(number, phase, job, failure, others, claimed, onHold);
     }
 
     Rollout claiming(long version) {
-      return new Rollout(number, phase, job, failure, earlier, version);
+      return new Rollout(number, phase, job, failure, earlier, version, onHold);
+    }
+
+    Rollout holding(boolean holds) {
+      return new Rollout(number, phase, job, failure, earlier, claimed, holds);
+    }
+
+    /** Returns whether it has yet to go live, and may do so only once it is approved. */
+    boolean waitsForApproval() {
+      return onHold && phase == Phase.BUILDING;
     }
   }
 }

@@ -148,7 +148,10 @@ public final class DeploymentRunner {
       throw e.failure;
     } catch (RuntimeException | Error e) {
       if (!isCancellation(e)) {
-        LOG.warn("The new job could not be built, so the old one stays live.");
+        LOG.warn(
+            e instanceof DeltaForgeException known && known.code() == ErrorCode.CHECK_FAILED
+                ? "The new job is held, so the old one stays live."
+                : "The new job could not be built, so the old one stays live.");
         runOldJob();
       }
       throw e;
@@ -162,7 +165,10 @@ public final class DeploymentRunner {
   }
 
   private Optional<RunReport> buildUnlessOthersDo(Mode mode, Progress progress) {
-    if (deployments.seemsToBuild() && othersBuild.getAsBoolean()) {
+    if (deployments.awaitsReview()) {
+      LOG.warn("The new job waits for approval, so this run uses the old one.");
+      return Optional.empty();
+    } else if (deployments.seemsToBuild() && othersBuild.getAsBoolean()) {
       awaitCutover();
       if (deployments.seemsToBuild()) {
         LOG.warn("Another process is building the new job, so this run uses the old one.");
@@ -304,7 +310,7 @@ public final class DeploymentRunner {
     try {
       RunReport report = engine.run(publisher(), Mode.AUTO, Progress.IGNORED);
       LOG.warn(
-          "The old job's version {} has all batches. The error below is of the new job alone.",
+          "The old job's version {} has all batches. What follows is of the new job alone.",
           report.version());
     } catch (DeltaForgeException e) {
       LOG.warn("The old job could not publish the pending batches. {}", e.getMessage());

@@ -61,6 +61,8 @@ record DeploymentWriter(Store store, CandidateJob job) {
    * As {@link #make}, but returns false and changes nothing if another job was deployed meanwhile.
    */
   boolean replace(Deployment last) {
+    // An upgrade of the release must not let a held job through.
+    job.hold(last.rollout().waitsForApproval());
     while (tryToReplace(last, head -> {}).isEmpty()) {
       if (!Deployment.of(store).equals(Optional.of(last))) {
         return false;
@@ -129,7 +131,12 @@ record DeploymentWriter(Store store, CandidateJob job) {
 
   private Deployment after(Optional<Deployment> last, boolean mayHaveRecords, Version head) {
     Optional<Deployment> kept = last.filter(it -> mayHaveRecords);
-    Rollout rollout = Rollout.after(last, head);
+    Rollout rollout = Rollout.after(last, head).holding(job.isOnHold());
+    if (job.isOnHold() && !rollout.waitsForApproval()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "No version reflects a batch yet, so there is nothing to compare. Nothing was deployed. Leave out --hold.");
+    }
     var functions = job.inputFunctions().after(kept, rollout.number(), head);
     Map<String, String> inputs = new TreeMap<>(kept.map(Deployment::inputs).orElse(Map.of()));
     Map<String, String> markers =

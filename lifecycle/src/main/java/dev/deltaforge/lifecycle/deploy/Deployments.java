@@ -18,6 +18,7 @@ import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.read.Candidate;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -236,6 +237,9 @@ public record Deployments(Store store) {
     update(
         newest -> {
           granted.set(wanted.test(newest));
+          if (granted.get() && newest.isDeploymentOf(job.identity())) {
+            checkApproved(newest.rollout());
+          }
           return granted.get()
                   && phaseOf(newest) == Phase.BUILDING
                   && newest.isDeploymentOf(job.identity())
@@ -247,6 +251,56 @@ public record Deployments(Store store) {
               : newest;
         });
     return granted.get();
+  }
+
+  /** A job may reach its commit without a cutover's checks, as when the live job is lost. */
+  private void checkApproved(Rollout rollout) {
+    if (rollout.waitsForApproval()
+        && !new Holds(store).hasApproval(rollout.number(), store.head())) {
+      throw new DeltaForgeException(
+          ErrorCode.CHECK_FAILED,
+          "Deployment %d was made with --hold, and is not approved. Nothing was published. If `status` shows no hold to approve, deploy it again without --hold."
+              .formatted(rollout.number()));
+    }
+  }
+
+  /** Returns whether this is the waiting deployment, and was made with {@code --hold}. */
+  boolean isOnHold(long number) {
+    return Deployment.of(store)
+        .filter(it -> it.rollout().number() == number && it.rollout().waitsForApproval())
+        .isPresent();
+  }
+
+  /** Returns whether a deployment with {@code --hold} has been built, and is not yet approved. */
+  boolean awaitsReview() {
+    return Deployment.of(store)
+        .map(Deployment::rollout)
+        .filter(Rollout::waitsForApproval)
+        .filter(it -> new Holds(store).standingOf(it.number(), store.head()) != Holds.Standing.FREE)
+        .isPresent();
+  }
+
+  /** Returns the tables of the deployment that waits for an approval, or throws. */
+  public Candidate candidate() {
+    long number =
+        Deployment.of(store)
+            .map(Deployment::rollout)
+            .filter(Rollout::waitsForApproval)
+            .orElseThrow(
+                () ->
+                    new DeltaForgeException(
+                        ErrorCode.NOT_FOUND,
+                        "No deployment is held. Make one with: deploy --hold --wait"))
+            .number();
+    return new Holds(store)
+        .candidateOf(number, store.head())
+        .flatMap(file -> Candidate.read(store.storage(), file))
+        .orElseThrow(
+            () ->
+                new DeltaForgeException(
+                    ErrorCode.NOT_FOUND,
+                    "Deployment %d has no rows to show: it is still being built, or clean-up has taken them. To build it anew: deploy --hold --wait"
+                        .formatted(number)));
   }
 
   /**

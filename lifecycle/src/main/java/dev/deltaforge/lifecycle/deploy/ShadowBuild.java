@@ -21,10 +21,12 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.read.Candidate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -113,7 +115,15 @@ final class ShadowBuild implements AutoCloseable {
 
   /** Throws {@code CHECK_FAILED} unless the state may follow the version that it has reached. */
   void enforceChecks(long deployment) {
-    outcome = new Checks(store, reached, job, deployment).enforce(outcome, batches.size());
+    Supplier<String> candidate =
+        new Deployments(store).isOnHold(deployment) ? this::saveCandidate : null;
+    outcome =
+        new Checks(store, reached, job, deployment).enforce(outcome, batches.size(), candidate);
+  }
+
+  private String saveCandidate() {
+    return Candidate.of(reached.number(), outcome.tables(job.graph()), outcome.state())
+        .saveIn(store.storage(), branch.draft(reached).stateFolder());
   }
 
   /** Publishes the state after the version that it has reached, or throws {@code LOST_RACE}. */

@@ -1,5 +1,6 @@
 package dev.deltaforge.server.routes;
 
+import static dev.deltaforge.server.http.AccessRole.ADMIN;
 import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
 
@@ -8,11 +9,13 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.export.Exporter;
+import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.read.RowHistory;
 import dev.deltaforge.store.read.TableChanges;
 import dev.deltaforge.store.read.TableReader;
 import dev.deltaforge.zset.io.FileIO;
@@ -27,6 +30,8 @@ import java.util.function.Consumer;
 public final class TableRoutes implements AutoCloseable {
   private static final String LINES = "application/x-ndjson";
   private static final String PARQUET = "application/vnd.apache.parquet";
+  private static final int USUAL_CHANGES = 20;
+  private static final int MOST_CHANGES = 100;
   static final int MOST_SPLITS = 1 << 16;
 
   private final Store store;
@@ -57,6 +62,8 @@ public final class TableRoutes implements AutoCloseable {
     return List.of(
         new Route(GET, table + "/rows", READ, limiters.reads(), watched(rows), Optional.of(rows)),
         new Route(GET, table + "/changes", READ, limiters.openStreams(), watched(this::changes)),
+        new Route(GET, table + "/log", READ, limiters.streams(), watched(this::log)),
+        new Route(GET, table + "/candidate", ADMIN, limiters.openStreams(), this::candidate),
         new Route(
             GET, table + "/splits/{split}", READ, limiters.openStreams(), watched(this::split)));
   }
@@ -90,6 +97,28 @@ public final class TableRoutes implements AutoCloseable {
             given.requiredNumber("to"));
     request.header(Headers.VERSION_ID, changes.target().id());
     streams.send(request, LINES, FeedBody.of(request, changes));
+  }
+
+  private void log(Context request) throws IOException {
+    var given = new RequestParameters(request);
+    store.succession().requireCurrent();
+    Responses.json(
+        request,
+        new RowHistory(store, tables)
+            .of(
+                request.pathParam("table"),
+                given.all("key"),
+                given.number("before").orElse(Long.MAX_VALUE),
+                given.count("limit", USUAL_CHANGES, MOST_CHANGES)));
+  }
+
+  /** Nobody has approved these rows, so readers may not see them. */
+  private void candidate(Context request) throws IOException, InterruptedException {
+    TableChanges changes =
+        tables.changesTo(new Deployments(store).candidate(), request.pathParam("table"));
+    List<String> key = new RequestParameters(request).all("key");
+    request.header(Headers.VERSION_ID, changes.target().id());
+    streams.send(request, LINES, out -> changes.writeTo(out, key));
   }
 
   private void split(Context request) throws IOException, InterruptedException {

@@ -55,6 +55,7 @@ import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.QuarantineList;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.RolledBack;
+import dev.deltaforge.protocol.RowLog;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.protocol.Submitted.Refetch;
@@ -68,6 +69,7 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.metadata.Revisions;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.read.RowHistory;
 import dev.deltaforge.store.read.TableChanges;
 import dev.deltaforge.store.read.TableReader;
 import dev.deltaforge.store.read.TableReader.RowQuery;
@@ -307,6 +309,18 @@ public class LocalService implements Service {
     TableChanges changes = tables().changes(table, from, fromId, to);
     changes.writeTo(out, key);
     return changes.target().id();
+  }
+
+  @Override
+  public void candidateChanges(String table, List<String> key, OutputStream out)
+      throws IOException {
+    tables().changesTo(deployments.candidate(), table).writeTo(out, key);
+  }
+
+  @Override
+  public RowLog log(String table, List<String> key, long before, int limit) {
+    store.succession().requireCurrent();
+    return new RowHistory(store, tables()).of(table, key, before, limit);
   }
 
   @Override

@@ -52,6 +52,10 @@ export async function getRows(table, query) {
   return JSON.parse(await response.text(), keepDigits);
 }
 
+export async function getLog(table, query) {
+  return JSON.parse(await (await request(`tables/${encodeURIComponent(table)}/log`, query)).text(), keepDigits);
+}
+
 export async function getQuarantined(limit) {
   return JSON.parse(await (await request("quarantined", { limit })).text(), keepDigits);
 }

@@ -27,9 +27,10 @@ export function drawGraph(model) {
   const most = fits ? columns.length : Math.floor((graph.clientWidth - 2 * MARGIN) / NARROWEST_COLUMN);
   const downwards = !fits && most < FEWEST_COLUMNS;
   const inRow = Math.ceil(columns.length / Math.ceil(columns.length / most));
+  const mostCpu = Math.max(...steps.map(({ cpu }) => cpu));
   for (const place of places) {
     const feeders = downwards && steps.filter(({ sends_to }) => sends_to.includes(place.step?.name));
-    place.element = place.step ? box(place.step, model, feeders || []) : h("i");
+    place.element = place.step ? box(place.step, model, feeders || [], mostCpu) : h("i");
   }
   const drawn = columns.map((column) =>
     h(
@@ -70,7 +71,7 @@ const inAndOut = (rowsIn, rowsOut) => `${rowsIn ? compact(rowsIn) : ""} → ${co
 
 function operators({ explanation }, reports) {
   return explanation.steps.map((step) => {
-    const { rows_in = 0, rows_out = 0 } = reports.get(step.name) ?? {};
+    const { rows_in = 0, rows_out = 0, cpu_s = 0 } = reports.get(step.name) ?? {};
     const isTable = explanation.job?.some(({ kind, operators }) => kind === "table" && operators.includes(step.name));
     const idle = !rows_in && !rows_out;
     return {
@@ -78,6 +79,7 @@ function operators({ explanation }, reports) {
       label: step.name,
       tone: isTable ? "output" : "",
       operators: [step],
+      cpu: cpu_s,
       idle,
       text: idle ? "" : step.sends_to.length ? inAndOut(rows_in, rows_out) : compact(rows_in),
     };
@@ -103,6 +105,7 @@ function declarations({ explanation: { job, steps }, chosen }, reports) {
       sends_to: job.flatMap((other, i) => (other.from.includes(position) ? [i] : [])),
       tone: { input: "input", table: "output" }[kind] ?? "",
       operators: own,
+      cpu: own.reduce((sum, step) => sum + (reports.get(step.name)?.cpu_s ?? 0), 0),
       idle,
       text: [kind !== "step" && kind, published && plural(published.rows, "row"), traffic].filter(Boolean).join(" · "),
       href: kind === "table" && addressOf("tables", { table: name, version: chosen.version?.version }),
@@ -110,13 +113,14 @@ function declarations({ explanation: { job, steps }, chosen }, reports) {
   });
 }
 
-function box({ label, tone, operators, idle, text, href }, { chosen, activity }, feeders) {
+function box({ label, tone, operators, idle, text, href, cpu }, { chosen, activity }, feeders, mostCpu) {
   const failed = operators.some(({ name }) => name === chosen.failure?.step);
   const live = operators.some(({ stage }) => stage === activity.running?.stage);
   const classes = ["step", tone, idle && chosen.version && "idle", failed && "failed", live && "live"].filter(Boolean);
   const content = [
     h("b", label),
     text && h("span", text),
+    cpu >= 0.0005 && h("span.cost", `${duration(cpu)} CPU`, meter(cpu / mostCpu)),
     feeders.length > 0 && h("span", `from ${feeders.map((feeder) => feeder.label).join(", ")}`),
     failed && h("strong", "✕ Failed here"),
   ];

@@ -5,6 +5,7 @@ import { plural } from "./format.js";
 
 const MOST_CHARACTERS = 400;
 const CHARACTERS_BEFORE_A_CHANGE = 40;
+const MOST_UNFOLDED_ITEMS = 4;
 const SIGNS = { came: ["+", "Added"], went: ["−", "Removed"], changed: ["~", "Changed"] };
 
 /** `addressOfKey` gives the address of the rows under a key's leading fields. */
@@ -66,12 +67,14 @@ function changedCell(before, after) {
     const [went, came] = [without(had, has), without(has, had)];
     if (went.length + came.length > 0) {
       const kept = has.length - came.length;
-      return h(
+      const items = h(
         "span.items",
         went.map((item) => h("del", cell(item))),
         came.map((item) => h("ins", cell(item))),
         kept > 0 && h("span.quiet", `${plural(kept, "item")} unchanged`),
       );
+      const isLong = went.length + came.length > MOST_UNFOLDED_ITEMS;
+      return isLong ? h("details", h("summary", `${went.length} went, ${came.length} came`), items) : items;
     }
   }
   const [old, now] = typeof before === "string" && typeof after === "string" ? fromChange(before, after) : [before, after];

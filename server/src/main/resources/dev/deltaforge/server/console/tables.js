@@ -1,12 +1,13 @@
 // The table browser. It shows what the address names, and stays in that version while newer ones are published.
 import { address, addressOf } from "./address.js";
-import { get, getChanges, getRows } from "./api.js";
+import { get, getChanges, getLog, getRows } from "./api.js";
 import { byId, empty, h, link, named, redraw } from "./dom.js";
 import { clock, count, plural } from "./format.js";
 import { changeTable, hasRemovalsFirst, pairChanges, rowTable } from "./rows.js";
 
 const PAGE_ROWS = 50;
 const MOST_CHANGES = 400;
+const MOST_BATCHES = 5;
 
 let versions = [];
 /** The version on show, and the parameters of its address. */
@@ -89,11 +90,38 @@ async function page(layout, rowsSoFar, after) {
   const query = Object.entries({ version: place.version, limit: PAGE_ROWS, after });
   const answer = await getRows(layout.name, [...place.key.map((value) => ["key", value]), ...query]);
   const rows = [...rowsSoFar, ...answer.rows];
+  const content = rows.length ? rowTable(rows, layout, (key) => addressWith({ key })) : empty("No rows.");
   return {
-    content: rows.length ? rowTable(rows, layout, (key) => addressWith({ key })) : empty("No rows."),
+    content: place.key.length ? h("div", content, rowHistory(layout)) : content,
     caption: plural(rows.length, "row"),
     more: answer.next && (() => page(layout, rows, answer.next)),
   };
+}
+
+/** Is read only once it is opened, since it costs a lookup for each kept version. */
+function rowHistory(layout) {
+  const fold = h("details.history", h("summary", "History of these rows"));
+  const query = [...place.key.map((value) => ["key", value]), ["before", place.version + 1]];
+  const read = async () => {
+    const { entries, since, more } = await getLog(layout.name, query);
+    const ending = more ? `Earlier changes are in version ${since.text}.` : `The changes up to version ${since.text} are no longer kept.`;
+    return [...entries.flatMap((entry) => historyEntry(entry, layout)), since.text !== "0" && h("p.quiet", ending)];
+  };
+  const show = async () => fold.append(h("div", await read().catch((error) => h("p.problem", error.message))));
+  fold.addEventListener("toggle", show, { once: true });
+  return fold;
+}
+
+function historyEntry({ version, published, batch_count, batches, job, changes, more_changes }, layout) {
+  const named = batches.slice(0, MOST_BATCHES).map(({ id, files }) => (files ? `${id} (${files.names.slice(0, 3).join(", ")})` : id));
+  const others = Number(batch_count.text) - named.length;
+  const causes = [job && "a new deployment", ...named, others > 0 && `${count(others)} more`].filter(Boolean);
+  const title = link(addressWith({ version: version.text }), "a", `Version ${version.text}`);
+  return [
+    h("p", title, ` · ${clock(published)} `, h("span.quiet", causes.join(", "))),
+    changeTable(pairChanges(changes, layout, !more_changes), layout, (key) => addressWith({ key, version: version.text })),
+    more_changes && h("p.quiet", "More rows changed."),
+  ];
 }
 
 async function difference(layout) {

@@ -9,6 +9,7 @@ import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,10 +32,12 @@ record BatchHistory(Store store, StoreLogs logs) {
     long skipped = Math.max(after, last - limit);
     Map<String, Batch> logged = new HashMap<>();
     logs.batches().stillLogged(skipped, last).forEach(batch -> logged.put(batch.id(), batch));
-    NavigableMap<Long, Long> versions = versionsByFirstBatch(head, skipped);
+    NavigableMap<Long, Version> versions = versionsByFirstBatch(head, skipped);
     List<BatchSummary> batches = new ArrayList<>();
     for (Receipt receipt : receipts(skipped, last).descendingMap().values()) {
       Optional<Batch> batch = Optional.ofNullable(logged.get(receipt.id()));
+      Optional<Version> version =
+          Optional.ofNullable(versions.floorEntry(receipt.number()).getValue());
       batches.add(
           new BatchSummary(
               receipt.number(),
@@ -43,7 +46,7 @@ record BatchHistory(Store store, StoreLogs logs) {
               receipt.inputNames().isEmpty() ? null : receipt.inputNames(),
               RollbackTarget.of(receipt).map(RollbackTarget::version).orElse(null),
               receipt.number() > head.inputVersion(),
-              versions.floorEntry(receipt.number()).getValue(),
+              version.map(Version::number).orElse(null),
               batch.map(Batch::received).orElse(null),
               batch
                   .map(
@@ -52,6 +55,11 @@ record BatchHistory(Store store, StoreLogs logs) {
                               .filter(part -> !part.echo())
                               .mapToLong(Part::lines)
                               .sum())
+                  .orElse(null),
+              batch
+                  .map(Batch::source)
+                  .map(SourceMove::files)
+                  .or(() -> version.map(it -> SourceMove.filesIn(it, receipt.id())))
                   .orElse(null)));
     }
     return new BatchList(last - after, batches);
@@ -77,8 +85,8 @@ record BatchHistory(Store store, StoreLogs logs) {
   }
 
   /** Has null for the batches of expired versions, and for pending ones. */
-  private NavigableMap<Long, Long> versionsByFirstBatch(Version head, long after) {
-    NavigableMap<Long, Long> versions = new TreeMap<>();
+  private NavigableMap<Long, Version> versionsByFirstBatch(Version head, long after) {
+    NavigableMap<Long, Version> versions = new TreeMap<>();
     versions.put(0L, null);
     versions.put(head.inputVersion() + 1, null);
     long oldest = store.kept().oldest();
@@ -88,7 +96,7 @@ record BatchHistory(Store store, StoreLogs logs) {
         break;
       }
       if (version.inputVersionBefore() < version.inputVersion()) {
-        versions.put(version.inputVersionBefore() + 1, number);
+        versions.put(version.inputVersionBefore() + 1, version);
       }
     }
     return versions;

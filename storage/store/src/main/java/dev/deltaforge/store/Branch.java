@@ -64,6 +64,7 @@ public final class Branch implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Branch::daemon);
   private volatile boolean closed;
   private volatile boolean isGivenUp;
+  private volatile boolean lingers;
 
   /**
    * Starts from the newest version, unless it can join a branch that is shared for this purpose.
@@ -190,6 +191,11 @@ public final class Branch implements AutoCloseable {
     folders.giveUp();
   }
 
+  /** Has {@link #close} leave the files and the lease to clean-up, as a crash would. */
+  public void linger() {
+    lingers = true;
+  }
+
   /**
    * Deletes its files and ends its lease, unless it was published, or may have been. If it has
    * checkpoints, they stay for another process until the lease runs out.
@@ -198,6 +204,10 @@ public final class Branch implements AutoCloseable {
   public void close() {
     closed = true;
     timer.shutdown();
+    if (lingers) {
+      folders.leave();
+      return;
+    }
     folders.close();
     if (folders.isShared() && !folders.mayBeNamed() && !isGivenUp) {
       return;

@@ -329,6 +329,10 @@ public final class Draft implements AutoCloseable {
       return workspace.mayBeNamed();
     }
 
+    void leave() {
+      drafts.close(name);
+    }
+
     /** Deletes the folders, if surely nothing names them. */
     void close() {
       drafts.close(name);

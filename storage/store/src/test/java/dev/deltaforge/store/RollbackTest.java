@@ -303,7 +303,8 @@ class RollbackTest {
         .containsExactly("rollback", 9L, true);
     assertThat(all.get(33).version()).isEqualTo(9);
     assertThat(all.get(320))
-        .isEqualTo(new BatchSummary(1, "b0", "changes", "pages", null, false, null, null, null));
+        .isEqualTo(
+            new BatchSummary(1, "b0", "changes", "pages", null, false, null, null, null, null));
   }
 
   private boolean getsIn(int seed, int pause, int steps, Consumer<Store> request) {

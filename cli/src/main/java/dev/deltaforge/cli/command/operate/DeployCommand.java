@@ -1,11 +1,17 @@
 package dev.deltaforge.cli.command.operate;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.cli.command.Subcommand;
+import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.text.BackfillText;
+import dev.deltaforge.cli.text.ProgressDisplay;
+import dev.deltaforge.cli.text.RunText;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.lifecycle.backfill.BackfillReport;
 import dev.deltaforge.lifecycle.deploy.Deployer;
 import dev.deltaforge.lifecycle.deploy.JobSpec;
+import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.store.Store;
 import java.util.List;
 import java.util.Optional;
@@ -48,7 +54,20 @@ public final class DeployCommand extends Subcommand {
           "An input whose function may change, although the store has kept only the fetches that the live function could tell apart.")
   List<String> reread = List.of();
 
-  record Deployed(String pipeline, boolean changed) {}
+  @Option(
+      names = "--hold",
+      description =
+          "Build the job, but let it go live only after `approve`. Until then, `changes --to candidate` shows its rows.")
+  boolean holds;
+
+  @Option(
+      names = "--wait",
+      description =
+          "Return once the job is live or held, and fail if its build does. Without a server, a local store is built here.")
+  boolean waits;
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Deployed(String pipeline, boolean changed, Hold hold) {}
 
   @Override
   public Integer call() {
@@ -56,15 +75,21 @@ public final class DeployCommand extends Subcommand {
       JobSpec spec = job.bundle.spec();
       String pipeline = named.orElseGet(() -> Deployer.livePipeline(store, spec));
       Deployer deployer =
-          Deployer.following(store, pipeline, spec).keepingAnswersOf(keptAnswers).rereading(reread);
+          Deployer.following(store, pipeline, spec)
+              .keepingAnswersOf(keptAnswers)
+              .rereading(reread)
+              .holding(holds);
       if (dryRun) {
         BackfillReport plan = deployer.preview(store);
         return report(plan, () -> BackfillText.of(plan));
       }
       JobCode code = deployer.deployTo(store);
       boolean changed = !code.identity().equals(store.head().job());
+      if (waits && changed) {
+        return await(store, code, pipeline, deployer.number());
+      }
       return report(
-          new Deployed(code.className(), changed),
+          new Deployed(code.className(), changed, null),
           () ->
               "Deployed %s. %s"
                   .formatted(
@@ -74,5 +99,26 @@ public final class DeployCommand extends Subcommand {
                               + job.store
                           : "It is the code that made the newest version."));
     }
+  }
+
+  private int await(Store store, JobCode code, String pipeline, long number) {
+    err().println("Waiting for the build of deployment " + number + ".");
+    Optional<Hold> hold;
+    try (ProgressLine line = new ProgressLine(err())) {
+      hold =
+          new DeploymentWait(store, job.store, number).await(new ProgressDisplay(line, "Building"));
+    }
+    report(
+        new Deployed(code.className(), true, hold.orElse(null)),
+        () ->
+            hold.map(RunText::of)
+                .map(
+                    it ->
+                        it.replace(
+                            Hold.COMMAND,
+                            Hold.COMMAND.replace(
+                                "TARGET", PoisonRecordException.quoted(job.store))))
+                .orElse("Deployed " + pipeline + ", which is now live."));
+    return hold.map(Hold::waitsOnlyForReview).orElse(true) ? DONE : FAILED;
   }
 }

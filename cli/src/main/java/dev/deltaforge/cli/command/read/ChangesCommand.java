@@ -36,8 +36,11 @@ public final class ChangesCommand extends TargetCommand {
           "Fail unless version N has this id. Away from a terminal, --from needs it or --to.")
   String fromId;
 
-  @Option(names = "--to", paramLabel = "M", description = "Default: the newest version.")
-  Long to;
+  @Option(
+      names = "--to",
+      paramLabel = "M",
+      description = "Default: the newest version. `candidate` is the job of `deploy --hold`.")
+  String target;
 
   @Option(
       names = "--upserts",
@@ -53,13 +56,23 @@ public final class ChangesCommand extends TargetCommand {
 
   @Override
   protected int call(Service service) throws IOException {
+    if ("candidate".equals(target)) {
+      require(
+          from == null && fromId == null && !upserts && fields.isEmpty(),
+          "--to candidate compares with the live job's rows of the same input, and takes only a KEY.");
+      service.candidateChanges(table, key, out().bytes());
+      return DONE;
+    }
+    require(
+        target == null || target.matches("-?[0-9]{1,18}"), "--to takes a version, or candidate.");
+    Long to = target == null ? null : Long.valueOf(target);
     boolean follows = from != null && to == null;
     require(
         !follows || from == 0 || fromId != null || out().isTerminal(),
         """
-        Give --from-id too: a rebuilt or restored store can have another version with that number. \
-        Save the id that this command reports with each version; `status --json` has it too. \
-        For a single look, give --to instead.""");
+        Add --to for a single look at the changes. To follow them, add --from-id with the id that \
+        this command reported last, or that `status --json` shows: a rebuilt or restored store \
+        can have another version with the same number.""");
     long end = orNewest(to, service);
     long start = from != null ? from : service.version(end).path("previous").asLong();
     String startId =

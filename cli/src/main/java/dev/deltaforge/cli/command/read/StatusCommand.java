@@ -9,26 +9,39 @@ import dev.deltaforge.cli.command.TargetCommand;
 import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.cli.text.ConnectorText;
 import dev.deltaforge.cli.text.DeploymentText;
+import dev.deltaforge.cli.text.Problems;
 import dev.deltaforge.cli.text.ProgressText;
 import dev.deltaforge.cli.text.RunText;
 import dev.deltaforge.client.ActiveWork;
 import dev.deltaforge.client.Service;
 import dev.deltaforge.client.Status;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
     header = "Show the newest version, pending batches, work under way and the last failure.")
 public final class StatusCommand extends TargetCommand {
+  @Option(
+      names = "--check",
+      description =
+          "Exit with 1 if an operator is needed: for a failed run or build, a hold, a connector that is failing or paused, or an expired consumer.")
+  boolean checks;
+
   @Override
   protected int call(Service service) {
     Status status = service.status();
     ActiveWork work = service.activeWork();
     ObjectNode both = (ObjectNode) WIRE.tree(status);
     both.setAll((ObjectNode) WIRE.tree(work));
-    return report(
+    List<String> problems = checks ? Problems.in(status) : List.of();
+    if (checks) {
+      both.set("problems", WIRE.tree(problems));
+    }
+    report(
         both,
         () ->
             withTarget(RunText.of(status))
@@ -38,12 +51,16 @@ public final class StatusCommand extends TargetCommand {
                 + noise(status.noise())
                 + ConnectorText.of(status.connectors(), status.consumers())
                 + text(work));
+    if (!problems.isEmpty()) {
+      err().println("An operator is needed: " + String.join("; ", problems) + ".");
+    }
+    return problems.isEmpty() ? DONE : FAILED;
   }
 
   private static String sample(JsonNode sample) {
     return sample == null
         ? ""
-        : "The sampled check reaches every record in about %s, or %s.\n"
+        : "Each run maps some unchanged records again, to check that they give the same rows. A pass over all takes about %s (%s).\n"
             .formatted(
                 Words.count(sample.path("round_runs").asLong(), "run"),
                 Words.seconds(sample.path("round_s").asDouble()));

@@ -41,7 +41,7 @@ record FolderSource(WatchedFolder folder, RepeatPolicy repeats) implements Sourc
     public void check(ConnectorSpec spec) {
       Sources.require(
           spec.url().matches("(/|hdfs://|s3://[^/])[^\\x00]*"),
-          "No module on the class path serves the source's URL. Name a folder by its absolute path, hdfs://…, s3://… or deltaforge:TARGET#TABLE.");
+          "No kind of source takes this URL. Name a folder by its absolute path, hdfs://…, s3://… or deltaforge:TARGET#TABLE.");
       spec.options()
           .forEach(
               (name, value) -> {

@@ -3,6 +3,7 @@ package dev.deltaforge.connect.intake;
 import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.source.FileSource;
+import dev.deltaforge.protocol.FileNames;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -53,6 +54,16 @@ final class JoinedBatch implements AutoCloseable {
 
   List<FileSource> files() {
     return files;
+  }
+
+  /** Returns those that have a path or a URL, which lines in memory or in a spool do not. */
+  FileNames fileNames() {
+    return FileNames.of(
+        files.stream()
+            .filter(it -> !(it instanceof SpooledLines) && it.name().contains("/"))
+            .map(FileSource::name)
+            .distinct()
+            .toList());
   }
 
   boolean isSnapshot() {

@@ -421,7 +421,8 @@ final class StoreIntake implements Intake, AutoCloseable {
                   at,
                   next(id, now(), batch.position(), newMarks, null),
                   read.snapshot() ? store.sources().sharing(spec.name(), input.name()) : List.of(),
-                  fence));
+                  fence,
+                  batch.fileNames()));
           return read.moving(move.get());
         };
     Submitted done;

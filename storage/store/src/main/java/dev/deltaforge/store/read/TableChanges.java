@@ -119,7 +119,7 @@ public final class TableChanges {
       Supplier<SignedSegments> current =
           () -> segments(refreshed(next, to)).minus(segments(refreshed(old, from)));
       SignedSegments difference =
-          old.filter(it -> next.isPresent())
+          old.filter(it -> next.isPresent() && to.isPublished())
               .flatMap(
                   it ->
                       store

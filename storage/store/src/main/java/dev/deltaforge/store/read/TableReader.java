@@ -205,6 +205,12 @@ public final class TableReader implements AutoCloseable {
     return changes(table, from, to);
   }
 
+  /** Returns the changes that a held deployment would make to a table, unread. */
+  public TableChanges changesTo(Candidate candidate, String table) {
+    VersionTables base = at(candidate.base());
+    return new TableChanges(table, base, base.replacedBy(candidate), store, files);
+  }
+
   @Override
   public void close() {
     fetcher.close();
@@ -262,6 +268,9 @@ public final class TableReader implements AutoCloseable {
     private final Version version;
     private final Map<String, TableFiles> indexed = new ConcurrentHashMap<>();
 
+    /** Null for a published version. */
+    private Candidate candidate;
+
     VersionTables(Store store, Version version) {
       this.store = store;
       this.version = version;
@@ -269,6 +278,27 @@ public final class TableReader implements AutoCloseable {
 
     Version version() {
       return version;
+    }
+
+    /** Returns other tables under the same number. */
+    VersionTables replacedBy(Candidate other) {
+      var tables =
+          new VersionTables(
+              store,
+              new Version(
+                  version.number(),
+                  version.inputVersion(),
+                  version.published(),
+                  List.of(),
+                  "",
+                  other.tables(),
+                  version.report()));
+      tables.candidate = other;
+      return tables;
+    }
+
+    boolean isPublished() {
+      return candidate == null;
     }
 
     TableFiles table(String name) {
@@ -283,13 +313,18 @@ public final class TableReader implements AutoCloseable {
 
     /** Returns the table in the files that hold it now, or throws {@code EXPIRED}. */
     TableFiles refresh(String name) {
-      TableFiles now = indexOf(name, store.kept().table(version.number(), name));
+      TableFiles now =
+          isPublished() ? indexOf(name, store.kept().table(version.number(), name)) : index(name);
       indexed.put(name, now);
       return now;
     }
 
     private TableFiles index(String name) {
-      return indexOf(name, store.kept().peekTable(version.number(), name));
+      return indexOf(
+          name,
+          isPublished()
+              ? store.kept().peekTable(version.number(), name)
+              : SignedSegments.of(candidate.segments().getOrDefault(name, List.of())));
     }
 
     private TableFiles indexOf(String name, SignedSegments segments) {

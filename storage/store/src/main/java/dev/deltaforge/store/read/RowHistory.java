@@ -1,0 +1,116 @@
+package dev.deltaforge.store.read;
+
+import static dev.deltaforge.protocol.json.Json.WIRE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.RowLog;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.SourceMove;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.model.Version;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds the kept versions that changed the rows under a key: one lookup for each that may have. */
+public record RowHistory(Store store, TableReader tables) {
+  private static final int MOST_BATCHES = 100;
+  private static final int MOST_LINES = 40;
+  private static final int MOST_BYTES = 256 << 10;
+
+  /** Returns the newest {@code limit} changes in the versions below {@code before}. */
+  public RowLog of(String table, List<String> key, long before, int limit) {
+    if (key.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "Name a key, or its first fields. For a whole table, use changes.");
+    }
+    Version head = store.head();
+    var unused = head.table(table);
+    List<RowLog.Entry> entries = new ArrayList<>();
+    long number = head.number();
+    while (number > 0 && number >= before) {
+      number = store.numberBefore(number);
+    }
+    try {
+      for (; number > 0 && entries.size() < limit; number = store.numberBefore(number)) {
+        entryOf(table, key, store.version(number)).ifPresent(entries::add);
+      }
+    } catch (DeltaForgeException e) {
+      if (e.code() != ErrorCode.EXPIRED) {
+        throw e;
+      }
+      return new RowLog(entries, number, false);
+    }
+    return new RowLog(entries, Math.max(0, number), number > 0);
+  }
+
+  private Optional<RowLog.Entry> entryOf(String table, List<String> key, Version version) {
+    long from = Math.max(0, store.numberBefore(version.number()));
+    Optional<Version> previous = from == 0 ? Optional.empty() : Optional.of(store.version(from));
+    if (find(table, version).equals(previous.flatMap(it -> find(table, it)))) {
+      return Optional.empty();
+    }
+    FirstLines lines = new FirstLines();
+    try {
+      tables.changes(table, from, version.number()).writeTo(lines, key);
+    } catch (FirstLines.Enough enough) {
+      lines.hasMore = true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (lines.size() == 0) {
+      return Optional.empty();
+    }
+    List<String> ids = store.batchIdsOf(version);
+    return Optional.of(
+        new RowLog.Entry(
+            version.number(),
+            version.published(),
+            ids.size(),
+            ids.stream()
+                .limit(MOST_BATCHES)
+                .map(id -> new RowLog.Cause(id, SourceMove.filesIn(version, id)))
+                .toList(),
+            previous.filter(it -> !it.job().equals(version.job())).isPresent()
+                ? version.job()
+                : null,
+            lines
+                .toString(UTF_8)
+                .lines()
+                .map(it -> WIRE.read(it.getBytes(UTF_8), JsonNode.class))
+                .toList(),
+            lines.hasMore));
+  }
+
+  private static Optional<Table> find(String table, Version version) {
+    return version.tables().stream().filter(it -> it.name().equals(table)).findAny();
+  }
+
+  /** Keeps whole lines, and stops their writer once it has enough. */
+  private static final class FirstLines extends ByteArrayOutputStream {
+    private int lines;
+    private boolean isFull;
+    private boolean hasMore;
+
+    private static final class Enough extends RuntimeException {
+      private static final long serialVersionUID = 1;
+    }
+
+    @Override
+    public synchronized void write(byte[] bytes, int offset, int length) {
+      for (int i = offset; i < offset + length; i++) {
+        if (isFull) {
+          throw new Enough();
+        }
+        write(bytes[i]);
+        isFull = bytes[i] == '\n' && (++lines == MOST_LINES || size() > MOST_BYTES);
+      }
+    }
+  }
+}
