@@ -30,12 +30,6 @@ public record FailedRecord(
     String detail)
     implements Serializable {
 
-  /** Returns the same failure in other words. */
-  public FailedRecord withDetail(String other) {
-    return new FailedRecord(
-        input, key, keyFields, keyHex, fingerprint, step, retraction, cause, other);
-  }
-
   /** Starts a word that stands for a key which cannot be typed. */
   public static final String KEY_HASH = "key-hash:";
 

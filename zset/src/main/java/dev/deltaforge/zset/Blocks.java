@@ -2,7 +2,6 @@ package dev.deltaforge.zset;
 
 import dev.deltaforge.api.codec.RowWriter;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /** Packs the blocks of one segment, and checks and unpacks any. */
 final class Blocks {
@@ -43,7 +42,8 @@ final class Blocks {
     }
     out.writeByte(used.ordinal());
     out.writeFixed(rawSize, Integer.BYTES);
-    out.writeFixed(checksum(out.bytes(), start, out.length() - start) ^ segmentId, Integer.BYTES);
+    out.writeFixed(
+        Checksums.of(out.bytes(), start, out.length() - start) ^ segmentId, Integer.BYTES);
     return out.length() - start;
   }
 
@@ -58,7 +58,7 @@ final class Blocks {
 
   static boolean passesChecksum(byte[] bytes, int offset, int size, int segmentId) {
     int covered = size - Integer.BYTES;
-    return (checksum(bytes, offset, covered) ^ segmentId)
+    return (Checksums.of(bytes, offset, covered) ^ segmentId)
         == ByteBuffer.wrap(bytes).getInt(offset + covered);
   }
 
@@ -69,11 +69,5 @@ final class Blocks {
   static void unpack(byte[] bytes, int offset, int size, byte[] into) {
     COMPRESSIONS[bytes[offset + size - TRAILER]].decompress(
         bytes, offset, size - TRAILER, into, rawSize(bytes, offset, size));
-  }
-
-  private static int checksum(byte[] bytes, int offset, int size) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, offset, size);
-    return (int) crc.getValue();
   }
 }

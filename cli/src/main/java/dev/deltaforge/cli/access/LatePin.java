@@ -2,6 +2,7 @@ package dev.deltaforge.cli.access;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Folders;
 import java.util.List;
 import java.util.Set;
@@ -25,9 +26,7 @@ final class LatePin {
   static <T> T during(Store store, long version, Supplier<T> read) {
     Object start = signsOfUse(store);
     CompletableFuture<Boolean> ended = new CompletableFuture<>();
-    Thread watcher = new Thread(() -> pinOnceUsed(store, version, start, ended), "late-pin");
-    watcher.setDaemon(true);
-    watcher.start();
+    Thread watcher = Daemons.start("late-pin", () -> pinOnceUsed(store, version, start, ended));
     // A signal must end the pin too, but a storage that hangs must not keep the process alive.
     Thread hook = new Thread(() -> end(ended, watcher, EXIT_WAIT_MILLIS), "late-pin-end");
     Runtime.getRuntime().addShutdownHook(hook);

@@ -1,6 +1,6 @@
 package dev.deltaforge.kafka;
 
-import static dev.deltaforge.kafka.KafkaProvider.require;
+import static dev.deltaforge.errors.Usage.require;
 
 import dev.deltaforge.connect.ConnectorConfig;
 import java.net.URL;

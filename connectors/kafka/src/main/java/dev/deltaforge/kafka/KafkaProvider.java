@@ -1,10 +1,10 @@
 package dev.deltaforge.kafka;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.connect.source.Source;
 import dev.deltaforge.connect.source.SourceProvider;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import java.util.List;
 import java.util.Map;
@@ -43,11 +43,5 @@ public final class KafkaProvider implements SourceProvider {
         !options.containsKey(name) || List.of(values).contains(options.get(name)),
         "The option '%s' is %s.".formatted(name, String.join(" or ", values)));
     return options.getOrDefault(name, "");
-  }
-
-  static void require(boolean holds, String message) {
-    if (!holds) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, message);
-    }
   }
 }

@@ -1,7 +1,7 @@
 package dev.deltaforge.kafka;
 
+import static dev.deltaforge.errors.Usage.require;
 import static dev.deltaforge.kafka.KafkaProvider.choice;
-import static dev.deltaforge.kafka.KafkaProvider.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.errors.DeltaForgeException;

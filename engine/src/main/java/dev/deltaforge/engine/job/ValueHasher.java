@@ -38,11 +38,6 @@ public final class ValueHasher extends ObjectWalker {
     this.hashOfStep = hashOfStep;
   }
 
-  /** Returns the hash of what a function captures, whatever its class. */
-  public static long hashOfCaptured(Object function, String jobClass) {
-    return new ValueHasher(jobClass, step -> 0).hashFields(function);
-  }
-
   @Override
   protected long hashOf(Object value) {
     Optional<String> text = textOf(value);

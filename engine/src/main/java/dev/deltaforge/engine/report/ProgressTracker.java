@@ -6,6 +6,7 @@ import dev.deltaforge.engine.task.WorkflowStatus;
 import dev.deltaforge.protocol.Machines;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunStatus;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.RequestMeter;
 import java.io.Serializable;
 import java.time.Duration;
@@ -25,12 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class ProgressTracker implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final ScheduledExecutorService TIMER =
-      Executors.newSingleThreadScheduledExecutor(
-          work -> {
-            Thread thread = new Thread(work, "deltaforge-progress");
-            thread.setDaemon(true);
-            return thread;
-          });
+      Executors.newSingleThreadScheduledExecutor(Daemons.named("deltaforge-progress"));
 
   /** {@code tasksBefore} counts those of the workflow's earlier stages. */
   private record Current(

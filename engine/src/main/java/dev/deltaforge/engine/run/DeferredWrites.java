@@ -12,6 +12,7 @@ import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.zset.Checksums;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.NewFile;
@@ -22,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.CRC32C;
 
 /**
  * The deferred writes of one attempt: those that it makes, and those that it was sent.
@@ -123,9 +123,7 @@ public final class DeferredWrites {
   }
 
   private static int checksum(byte[] block) {
-    CRC32C crc = new CRC32C();
-    crc.update(block, HEADER, block.length - HEADER);
-    return (int) crc.getValue();
+    return Checksums.of(block, HEADER, block.length - HEADER);
   }
 
   /** The one file that a block has from {@code start} on. */

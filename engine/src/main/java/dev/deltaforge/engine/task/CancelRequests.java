@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.task;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Storage;
 import java.time.Duration;
 import java.util.List;
@@ -26,11 +27,7 @@ public final class CancelRequests {
       CompletableFuture.delayedExecutor(
           PERIOD.toMillis(),
           TimeUnit.MILLISECONDS,
-          poll -> {
-            Thread thread = new Thread(poll, "deltaforge-cancel-requests");
-            thread.setDaemon(true);
-            thread.start();
-          });
+          poll -> Daemons.start("deltaforge-cancel-requests", poll));
 
   private CancelRequests() {}
 

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.task;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.zset.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -10,7 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.CRC32C;
 
 /**
  * Holds blocks until it is closed: in memory while a budget lasts, and then in a temporary file
@@ -115,9 +115,7 @@ public final class Spool implements AutoCloseable {
     }
 
     private int checksum(int page, byte[] bytes, int offset) {
-      CRC32C checksum = new CRC32C();
-      checksum.update(bytes, offset, Math.min(PAGE, size - page * PAGE));
-      return (int) checksum.getValue();
+      return Checksums.of(bytes, offset, Math.min(PAGE, size - page * PAGE));
     }
 
     private void readPages(int position, byte[] into, int offset, int length) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.watch;
 
+import dev.deltaforge.store.io.Daemons;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -37,9 +38,7 @@ final class GcThrashingDetector {
 
   /** Starts a thread that runs the action once thrashing is certain. */
   static void start(Runnable action) {
-    Thread thread = new Thread(() -> new GcThrashingDetector().watch(action), "deltaforge-heap");
-    thread.setDaemon(true);
-    thread.start();
+    Daemons.start("deltaforge-heap", () -> new GcThrashingDetector().watch(action));
   }
 
   private void watch(Runnable action) {

@@ -6,6 +6,7 @@ import dev.deltaforge.engine.watch.TaskThread;
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.io.Daemons;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -81,10 +82,6 @@ public final class CheckThreads {
         IDLE_SECONDS,
         TimeUnit.SECONDS,
         new SynchronousQueue<>(),
-        work -> {
-          Thread thread = new Thread(work, "input-checks");
-          thread.setDaemon(true);
-          return thread;
-        });
+        Daemons.named("input-checks"));
   }
 }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.zset.Checksums;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -15,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * A stream's bytes in the temporary folder, whose faults are not the fault of the stream's data.
@@ -126,9 +126,7 @@ final class TemporaryCopy implements ReadOnlyChannel {
   }
 
   private int checksum(int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(page, 0, length);
-    return (int) crc.getValue();
+    return Checksums.of(page, 0, length);
   }
 
   private static SeekableByteChannel create() {

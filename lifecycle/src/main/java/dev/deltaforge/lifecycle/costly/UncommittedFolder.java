@@ -8,13 +8,13 @@ import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.zset.Checksums;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.io.OpenFile;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /**
  * One map's answers from one failed run. The folder is named like the draft of a version far ahead,
@@ -108,8 +108,6 @@ record UncommittedFolder(String path, String set, List<Segment> segments) {
   }
 
   private static int checksum(byte[] contents) {
-    CRC32C crc = new CRC32C();
-    crc.update(contents, Integer.BYTES, contents.length - Integer.BYTES);
-    return (int) crc.getValue();
+    return Checksums.of(contents, Integer.BYTES, contents.length - Integer.BYTES);
   }
 }

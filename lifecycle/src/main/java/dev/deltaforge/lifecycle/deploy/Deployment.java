@@ -284,10 +284,6 @@ record Deployment(
     return identityWithoutPlan().equals(JobIdentity.withoutPlan(identity));
   }
 
-  boolean hasSameCodeAs(Deployment other) {
-    return identityWithoutPlan().equals(other.identityWithoutPlan());
-  }
-
   /**
    * Returns whether this is {@code refused} once more, with only its files and the like declared.
    */

@@ -1,5 +1,6 @@
 package dev.deltaforge.server.election;
 
+import dev.deltaforge.store.io.Daemons;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -17,10 +18,7 @@ public final class Loop {
   private Loop() {}
 
   public static Thread start(String name, BooleanSupplier goesOn, Step step) {
-    Thread thread = new Thread(() -> repeat(goesOn, step), name);
-    thread.setDaemon(true);
-    thread.start();
-    return thread;
+    return Daemons.start(name, () -> repeat(goesOn, step));
   }
 
   private static void repeat(BooleanSupplier goesOn, Step step) {

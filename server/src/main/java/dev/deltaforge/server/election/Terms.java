@@ -1,5 +1,6 @@
 package dev.deltaforge.server.election;
 
+import dev.deltaforge.store.io.Daemons;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -92,9 +93,7 @@ final class Terms implements AutoCloseable {
       own = new Own(own.term(), Optional.empty());
       sinceLoss.restart();
       LOG.info("This server no longer leads.");
-      Thread closing = new Thread(leader::close, "end-of-term");
-      closing.setDaemon(true);
-      closing.start();
+      Daemons.start("end-of-term", leader::close);
       onChange.run();
     }
   }

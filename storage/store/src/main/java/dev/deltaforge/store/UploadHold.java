@@ -1,6 +1,7 @@
 package dev.deltaforge.store;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.CoalescedCall;
 import java.time.Duration;
@@ -41,9 +42,7 @@ public final class UploadHold {
     if (inForce().isEmpty()) {
       String hold = create(lease);
       own = hold;
-      Thread renewer = new Thread(() -> keepRenewing(hold, lease), "deltaforge-upload-hold");
-      renewer.setDaemon(true);
-      renewer.start();
+      Daemons.start("deltaforge-upload-hold", () -> keepRenewing(hold, lease));
     }
   }
 

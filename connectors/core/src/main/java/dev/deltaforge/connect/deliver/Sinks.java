@@ -1,12 +1,12 @@
 package dev.deltaforge.connect.deliver;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.connect.Connector;
 import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.connect.sink.SinkProvider;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.store.Store;
@@ -77,11 +77,5 @@ public record Sinks(Store store, Supplier<Runner> workers, Supplier<JobCode> job
 
   private static String writersOf(ConnectorSpec spec) {
     return spec.options().getOrDefault(WRITERS, "8");
-  }
-
-  private static void require(boolean holds, String message) {
-    if (!holds) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, message);
-    }
   }
 }

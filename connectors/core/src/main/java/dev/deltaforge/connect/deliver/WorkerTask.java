@@ -4,6 +4,7 @@ import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.io.Daemons;
 import java.io.Serializable;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.ExecutionException;
@@ -43,9 +44,7 @@ record WorkerTask(WriteTask task) implements Task<WorkerTask.Outcome> {
           }
         };
     var writing = new FutureTask<>(() -> task.write(context.files(), checkWanted));
-    var thread = new Thread(writing, "sink-writer");
-    thread.setDaemon(true);
-    thread.start();
+    Thread thread = Daemons.start("sink-writer", writing);
     try {
       return new Outcome(finishes(thread, context) ? resultOf(writing) : null);
     } catch (InterruptedException e) {

@@ -7,6 +7,7 @@ import com.github.luben.zstd.ZstdDictDecompress;
 import com.github.luben.zstd.ZstdDictTrainer;
 import com.github.luben.zstd.ZstdException;
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.zset.Checksums;
 import dev.deltaforge.zset.Compression.ContextPool;
 import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.NewFile;
@@ -14,7 +15,6 @@ import dev.deltaforge.zset.io.OpenFile;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /**
  * Names a file that holds a zstd dictionary. A page of 2 KB that is compressed alone takes about
@@ -50,7 +50,7 @@ public record BlobDictionary(String file, int size, int checksum) implements Ser
       }
       out.finish();
     }
-    return Optional.of(new BlobDictionary(path, bytes.length, checksumOf(bytes)));
+    return Optional.of(new BlobDictionary(path, bytes.length, Checksums.of(bytes)));
   }
 
   /** Reads the first copy that passes its checksum. */
@@ -72,7 +72,7 @@ public record BlobDictionary(String file, int size, int checksum) implements Ser
     for (boolean retried = false; ; retried = true) {
       for (int copy = 0; copy < COPIES; copy++) {
         in.read((long) copy * size, bytes, 0, size);
-        if (checksumOf(bytes) == checksum) {
+        if (Checksums.of(bytes) == checksum) {
           return new DictionaryCodec(this, bytes);
         }
       }
@@ -80,12 +80,6 @@ public record BlobDictionary(String file, int size, int checksum) implements Ser
         throw new DamagedFileException(file, "the dictionary in it fails its checksum");
       }
     }
-  }
-
-  private static int checksumOf(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
   }
 
   private static ZstdDictTrainer trainer(int sampleBytes, int dictionaryBytes) {

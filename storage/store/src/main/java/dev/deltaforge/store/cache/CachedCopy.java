@@ -1,5 +1,6 @@
 package dev.deltaforge.store.cache;
 
+import dev.deltaforge.zset.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -12,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.zip.CRC32C;
 
 /**
  * Some pages of one file, in a sparse local file. Thread-safe.
@@ -117,9 +117,9 @@ final class CachedCopy {
 
   /** Covers the file's name and the page's number, so that misplaced bytes do not pass. */
   private int checksum(long page, byte[] bytes, int offset, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, offset, length);
-    return (int) crc.getValue() ^ path.getFileName().toString().hashCode() ^ Long.hashCode(page);
+    return Checksums.of(bytes, offset, length)
+        ^ path.getFileName().toString().hashCode()
+        ^ Long.hashCode(page);
   }
 
   private void write(ByteBuffer bytes, long position) throws IOException {

@@ -21,6 +21,12 @@ public final class Daemons {
     };
   }
 
+  public static Thread start(String name, Runnable work) {
+    Thread thread = named(name).newThread(work);
+    thread.start();
+    return thread;
+  }
+
   /** Returns a pool of at most so many threads, which end when they have long been idle. */
   public static ExecutorService pool(String name, int threads) {
     ThreadPoolExecutor pool =

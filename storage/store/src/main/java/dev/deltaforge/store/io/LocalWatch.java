@@ -43,9 +43,7 @@ final class LocalWatch implements Watch {
         return NONE;
       }
       LocalWatch watch = new LocalWatch(folder, listener);
-      Thread thread = new Thread(watch::relay, "store-watch");
-      thread.setDaemon(true);
-      thread.start();
+      Daemons.start("store-watch", watch::relay);
       return watch;
     } catch (IOException e) {
       return NONE;

@@ -3,11 +3,11 @@ package dev.deltaforge.store.log;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.zset.Checksums;
 import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.OpenFile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /**
  * A checksummed file of two sections: a small summary, and a body that is read only when needed.
@@ -125,8 +125,6 @@ public final class EntryFile implements AutoCloseable {
   }
 
   private static int checksum(byte[] bytes, int size) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, size);
-    return (int) crc.getValue();
+    return Checksums.of(bytes, 0, size);
   }
 }

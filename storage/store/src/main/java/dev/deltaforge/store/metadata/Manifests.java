@@ -8,6 +8,7 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.ListEdit;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.zset.Checksums;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
 import java.util.ArrayList;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
-import java.util.zip.CRC32C;
 
 /**
  * Saves a state at about the cost of what has changed since an earlier one. Thread-safe.
@@ -164,15 +164,9 @@ public final class Manifests {
       file.write(bytes, 0, bytes.length);
       file.finish();
     }
-    Manifest.File file = new Manifest.File(path, bytes.length, checksumOf(bytes));
+    Manifest.File file = new Manifest.File(path, bytes.length, Checksums.of(bytes));
     loaded.put(file, items);
     return new Manifest(file, items, new BitSet());
-  }
-
-  private static int checksumOf(byte[] bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
   }
 
   private StateItems load(Manifest.File manifest) {
@@ -180,7 +174,7 @@ public final class Manifests {
     try (OpenFile file = storage.open(manifest.path())) {
       do {
         file.read(0, bytes, 0, bytes.length);
-        if (checksumOf(bytes) == manifest.checksum()) {
+        if (Checksums.of(bytes) == manifest.checksum()) {
           int size = Math.toIntExact(Zstd.getFrameContentSize(bytes));
           return StateItems.of(StateCodec.decode(Zstd.decompress(bytes, size)));
         }

@@ -1,6 +1,7 @@
 package dev.deltaforge.store.read;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.OpenFile;
@@ -31,7 +32,7 @@ final class SegmentFetcher implements AutoCloseable {
           1,
           TimeUnit.MINUTES,
           new LinkedBlockingQueue<>(),
-          SegmentFetcher::daemon);
+          Daemons.named("segment-fetcher"));
 
   private Set<Segment> wanted = Set.of();
 
@@ -87,11 +88,5 @@ final class SegmentFetcher implements AutoCloseable {
       begun.remove(segment);
       // The reader that needs this segment tries again, and reports the failure.
     }
-  }
-
-  private static Thread daemon(Runnable work) {
-    Thread thread = new Thread(work, "segment-fetcher");
-    thread.setDaemon(true);
-    return thread;
   }
 }
