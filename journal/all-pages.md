@@ -233,6 +233,7 @@
 - [Folding the scripts of bugs into the tests](folding-the-scripts.md)
 - [Rows that several steps read](shared-rows.md) †
 - [A search for lines to delete](smaller.md)
+- [Why the migrations are not in one module](migrations.md)
 
 ## Faults
 

@@ -12,3 +12,8 @@ A page in [`bugs`](bugs/README.md) that names a script without a link may mean o
 - One relied on completing a result under `tryFlatMap` after emitting it, which [no longer counts](shared-rows.md).
 - One counted versions in 35 s, and its control made too few on an overloaded machine. It passed a second run, and its JUnit test does not count time.
 - One showed [a race that is still open](bugs/a-record-that-fills-the-heap-in-the-jdk-freezes-the-server.md). The first runs made it look like a regression, until the last release failed too.
+
+## One harness
+
+Later trials brought the folder to 134 scripts and 19 libraries, each named after its trial, with eight copies of "wait until" and six of "start a server". They now lie in twelve folders by subject, and eleven of those libraries are gone. That removed 2,200 lines.
+Each script keeps its own heap, sizes and verdict. We did not merge the three ways to start a cluster, since their JVM options are part of what their scripts test.

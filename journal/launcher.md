@@ -107,3 +107,22 @@ A copy from a peer is cleaned in the same way, since that peer may not have star
 
 We also took all replicas of 4 blocks from a cluster with a little over 150. At Hadoop's threshold of 99.9%, both NameNodes were still in safe mode after 100 s,
 where nothing can be written, and so nothing rebuilt. At 95%, which the launcher now sets, the cluster came up on the same disks.
+
+## What the launcher does about each lost disk
+
+| what came back empty or old | what happens |
+| --- | --- |
+| a worker | Its cache refills. If the scratch folder is emptied, `node` restarts the daemons that need it. While its disk fails, it does not count as live |
+| a DataNode | HDFS copies the missing replicas |
+| a NameNode | It copies the other's image if that is newer, and reads the journal. An empty NameNode waits for the other |
+| a JournalNode or ZooKeeper | It copies the disk of the peer that is furthest along, and only then starts. Its old folder is kept as `data.replaced` |
+| a server whose `cluster.toml` names the store from before a restore | It waits for that file to be corrected |
+
+A ZooKeeper that has promised a later epoch than its leader's cannot rejoin, so the launcher restarts that leader.
+
+**A loss of power can tear a daemon's log or image.** The launcher keeps the newest eight such files as `torn.NUMBER.NAME`, and cuts the original to what is whole. Without room for the copy, the daemon waits.
+If a file names a format other than version 2 of ZooKeeper's log or layout −67 of HDFS, the launcher changes nothing, names the file, and starts neither that daemon nor its peers.
+
+**HDFS is formatted only if no NameNode has an image and no JournalNode an edit.** If both images are lost, the launcher asks for a backup.
+
+**A cluster never returns to an older store.** `/.served-stores` on HDFS records the newest store on which a server has started. The older stores' logs get a quota, so that nothing can be committed there, and `node` ends their servers.

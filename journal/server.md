@@ -60,3 +60,31 @@ The turns stayed. The collector's pauses were up to 0.5 s each. This is still fa
 A run reads only the state that its changes touch, so a damaged table could fail its readers for ever. Now the server that meets it orders a
 repair. A plain full run would not do: three servers would order up to three. So the order names the file, and the leader does nothing if the latest
 version no longer has it. A repair publishes what is pending, also under `--every off`.
+
+## The limits and delays of release 0.3
+
+With `now`, a burst of uploads makes one run. The leader waits until uploads pause for an eighth of the last run's time, or a second at most. A steady stream is cut off after twice that run's time, and no batch waits over 30 s.
+Except with `off`, a failed run is retried after a pause that doubles from half a second to 30 s, or longer after a costly failure.
+
+On a local disk under Linux, inotify tells the leader of other processes' work. Elsewhere the leader polls: for deployments every second, and with `now` for batches every 20 ms, or 500 ms with `--elect`.
+
+On SIGTERM a server hands over, answers 503 to those who wait for a run or a version, gives other requests 5 s, and exits with 0. An interrupted run loses nothing.
+
+| the leader | is replaced |
+| --- | --- |
+| ends, or is killed | at once |
+| freezes, loses its machine, or alone loses the storage | after 4 to 5 s, plus a quarter of its run's or build's age, up to 30 s more |
+| alone has writes that hang | 20 s later than that |
+| hears none of its executors | after 6 s and a quarter of its run's age, with a standby; otherwise within a minute, but a new leader only once in ten |
+| fails three runs in a row for lack of the storage or Spark | at once |
+| loses only its links to the other servers | never |
+
+Outside `/v1`, `/metrics` is for Prometheus and needs the read token. Without a token, `/readyz` shows that the store is reached, and `/healthz` only that the process answers. Its header `DeltaForge-Process` reveals a restart, and `DeltaForge-Holds` says whether the server still has the request with your `DeltaForge-Request` id.
+
+**Large batches.** Stage the files from many machines at any servers, and send the receipts within a day. With `DeltaForge-Resendable: true`, unchanged bodies are not written. If other batches then change those keys, you may get 410: stage again without the header. After a restore, a receipt whose file is lost gets 503: stage that batch again.
+
+**Limits.** A server holds 2,048 uploads at once. It sends one large stream for each 32 MiB of heap, from four a core up to 256, and other streams get 429 after 30 s. Large pages share a quarter of the heap. Uploads, reads and streams queue separately.
+
+A batch gets its id before it is first sent, so no retry can double it. Requests have no time limit. The client leaves a server that neither moves bytes nor answers `/healthz`: after 2 s for a read, 5.5 s otherwise, and later on slow links.
+Once every server has failed, the client keeps trying for two minutes. After `UNAVAILABLE` a batch may have been accepted, so repeat it under its id.
+A gateway's own error, such as a 403, is `UNAVAILABLE` too for a write. A gateway must pass on `Content-Type` and our headers, with chunks or a length.
