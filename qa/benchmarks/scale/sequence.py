@@ -284,7 +284,7 @@ def strike(args, loads):
         action, victim = faults[load.number]
         if victim == "worker":
             workers = servers.ask("GET", "/v1/workers")["preferred_workers"]
-            hosts = [workers[load.number % len(workers)].partition("/")[0]]
+            hosts = [workers[load.number % len(workers)].rpartition(":")[0]]
         else:
             hosts = [urlsplit(server["url"]).hostname for server in servers.ask("GET", "/v1/activity")["servers"]
                      if server[victim]]
