@@ -1,0 +1,169 @@
+"""Holds a record against the promises. Usage: check.py RECORD"""
+import bisect
+import itertools
+import json
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import model
+from calls import PASSING
+
+Event = dict[str, Any]
+
+
+def highest_before(events: Iterable[Event], field: str) -> Callable[[Event], int]:
+    """Returns the highest value that any client had been told before a request began."""
+    told = sorted((it["ended"], it[field]) for it in events)
+    highest: list[int] = [0, *itertools.accumulate((value for _, value in told), max)]
+    return lambda event: highest[bisect.bisect_left(told, (event["began"], 0))]
+
+
+class Check:
+    def __init__(self, record: str, without_batch: str | None = None) -> None:
+        """`without_batch` hides a batch from the model, to show that the check can fail."""
+        self.events: dict[str, list[Event]] = defaultdict(list)
+        with open(record) as lines:
+            for event in map(json.loads, lines):
+                self.events[event["kind"]].append(event)
+        self.checked: Counter[str] = Counter()
+        self.breaches: dict[str, list[object]] = defaultdict(list)
+        self.batches = {it["id"]: it for it in self.events["batch"]}
+        self.versions = {it["version"]: it for it in self.events["version"]}
+        self.jobs = {it["job"]: (it["top"], it["prefix"]) for it in self.events["job"]}
+        self.log = self.events["log"][-1]["batches"]
+        self.without_batch = without_batch
+        for part in (self._batches, self._order, self._contents, self._service, self._deployments):
+            part()
+
+    def report(self) -> str:
+        counts = {kind: len(self.events[kind]) for kind in ("version", "fault", "deployed", "restaged", "failure")}
+        counts |= Counter(self.batches[batch]["does"] for _, batch, _ in self.log)
+        counts["noise"] = sum(it["noise"] for it in self.events["accepted"])
+        lines = [json.dumps(counts)]
+        for promise, count in sorted(self.checked.items()):
+            broken = self.breaches.get(promise, [])
+            lines.append(f"{'BROKEN ' + str(len(broken)) if broken else 'held':>12} of {count:<7} {promise}")
+            lines += [f"    {str(it)[:1200]}" for it in broken[:3]]
+        return "\n".join(lines)
+
+    def _hold(self, promise: str, holds: object, evidence: object = None) -> None:
+        self.checked[promise] += 1
+        if not holds:
+            self.breaches[promise].append(evidence)
+
+    def _batches(self) -> None:
+        places = {batch: number for number, batch, _ in self.log}
+        for expected, (number, batch, is_pending) in enumerate(self.log, 1):
+            self._hold("the log has each batch once, without gaps", number == expected == places[batch], batch)
+            self._hold("every batch gets published", not is_pending, batch)
+        firsts = Counter(it["id"] for it in self.events["accepted"] if not it["duplicate"])
+        for it in self.events["accepted"]:
+            self._hold("an accepted batch keeps its place", places.get(it["id"]) == it["input_version"], it)
+            self._hold("only one copy of a batch is new", firsts[it["id"]] <= 1, it)
+        for it in self.events["refused"]:
+            self._hold("a refused batch never counts", it["status"] in PASSING or it["id"] not in places, it)
+        for batch, it in self.batches.items():
+            self._hold("just the bad batches are refused", (it["does"] == "bad") == (batch not in places), batch)
+        for it in self.events["reused"]:
+            self._hold("an id takes no other lines, even if they differ only in noise", it["status"] == 409, it)
+
+    def _order(self) -> None:
+        reads = self.events["rows"] + self.events["status"]
+        newest = highest_before(reads + self.events["run"], "version")
+        accepted = highest_before(self.events["accepted"], "input_version")
+        for it in reads:
+            listed = self.versions.get(it["version"], {})
+            self._hold("a number names one version everywhere",
+                       all(it[name] == listed.get(name) for name in ("version_id", "input_version")), it)
+            self._hold("versions never go backwards", it["version"] >= (it.get("at_least") or newest(it)), it)
+        for (_, before), (_, after) in itertools.pairwise(sorted(self.versions.items())):
+            self._hold("versions never go backwards", before["input_version"] <= after["input_version"], after)
+        for it in self.events["status"]:
+            self._hold("a status counts all earlier batches", it["accepted"] >= accepted(it), it)
+        for it in self.events["run"]:
+            self._hold("a run publishes all earlier batches", it["input_version"] >= accepted(it), it)
+
+    def _inputs(self) -> Iterator[tuple[int, model.Input]]:
+        """Plays the log, and yields each version's number with its input."""
+        targets = {it["to"] for it in self.batches.values() if it["does"] == "rollback"}
+        saved: dict[int, model.Input] = {}
+        records: model.Input = {}
+        played = 0
+        for number, version in sorted(self.versions.items()):
+            for _, name, _ in self.log[played:version["input_version"]]:
+                batch = self.batches[name]
+                if batch["does"] == "rollback":
+                    records = dict(saved[batch["to"]])
+                elif batch["does"] == "quarantine":
+                    records[batch["url"]] = records[batch["url"]]._replace(is_quarantined=True)
+                elif name != self.without_batch:
+                    model.apply(records, (line[:3] for line in batch.get("lines", [])))
+            played = version["input_version"]
+            if number in targets:
+                saved[number] = dict(records)
+            yield number, records
+
+    def _contents(self) -> None:
+        reads, ends = defaultdict(list), defaultdict(set)
+        for it in self.events["rows"]:
+            reads[it["version"]].append(it)
+        for it in self.events["changes"]:
+            ends[it["first"]].add(it["table"])
+            ends[it["last"]].add(it["table"])
+        digests = {(0, table): 0 for table in model.TABLES}
+        [kept] = self.events["kept"]
+
+        for number, records in self._inputs():
+            tables = model.tables(records, *self.jobs[self.versions[number]["job"]])
+            digests |= {(number, table): model.digest(tables[table]) for table in ends[number]}
+            for it in reads[number]:
+                rows = [row for row in tables[it["table"]] if it["key"] in (None, row[0])]
+                what = "a key's rows equal" if it["key"] else "a whole table equals"
+                self._hold(f"{what} a rerun over all that was sent", model.digest(rows) == it["digest"], it)
+            if number == kept["version"]:
+                self._kept(kept["records"], model.live(records))
+        for it in self.events["changes"]:
+            difference = digests[it["last"], it["table"]] - digests[it["first"], it["table"]]
+            self._hold("changes lead from one version to another", difference == it["digest"], it)
+
+    def _kept(self, records: list[list[str]], live: dict[str, str]) -> None:
+        sent = {(url, f"{content}|{token}")
+                for it in self.batches.values() for url, _, content, token in it.get("lines", [])}
+        self._hold("the store keeps each live key once", sorted(url for url, _ in records) == sorted(live))
+        for url, page in records:
+            self._hold("a kept record was sent, and differs from the last only in noise",
+                       (url, page) in sent and page.rsplit("|", 1)[0] == live.get(url), (url, page))
+
+    def _service(self) -> None:
+        for it in self.events["failure"]:
+            self._hold("a sound request is never called wrong", it["status"] in PASSING, it)
+        for it in self.events["fault"]:
+            self._hold("versions go on during a fault", it["goes_on"], it)
+            self._hold("the cluster heals by itself", it["heals"], it)
+        self._hold("no client is left without an answer", not self.events["gave up"], self.events["gave up"])
+        self._hold("verify agrees", self.events["verified"][-1]["answer"].get("ok"), self.events["verified"])
+        self._hold("noise is ignored", any(it["noise"] for it in self.events["accepted"]))
+
+    def _deployments(self) -> None:
+        published = [self.jobs[it["job"]] for _, it in sorted(self.versions.items())]
+        deployed = [(it["top"], it["prefix"]) for it in self.events["deploying"]]
+        self._hold("jobs publish in the order of their deployments",
+                   [job for job, _ in itertools.groupby(published)] == deployed, deployed)
+        for it in self.events["deployed"]:
+            self._hold("a deployment goes live", it["is_live"], it)
+
+
+def main(record: str) -> int:
+    check = Check(record)
+    print(check.report())
+    others = [name for _, name, _ in check.log if check.batches[name]["does"] == "lines"][len(check.log) // 2:]
+    hidden = next(name for name in others if not any(it[0].startswith("own/") for it in check.batches[name]["lines"]))
+    noticed = sum(map(len, Check(record, hidden).breaches.values())) - sum(map(len, check.breaches.values()))
+    print(f"With one batch hidden from the model, {noticed} more checks fail.")
+    return 1 if check.breaches or noticed <= 0 else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1]))
