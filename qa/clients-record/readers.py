@@ -82,7 +82,8 @@ class Readers:
         log = self.calls.insist("GET", "/batches?limit=10000", timeout=120).json()["batches"]
         self.calls.note("log", batches=sorted((it["input_version"], it["id"], it["pending"]) for it in log))
         kept = self.calls.insist("GET", f"/inputs/pages/splits/0?version={version}&confirm=true", timeout=120)
-        records = [(it["url"], it["page"].split("-")[0]) for it in map(json.loads, kept.body.splitlines())]
+        lines = map(json.loads, kept.body.splitlines())
+        records = [(it["url"], it["page"].split("-")[0]) for it in lines if not it.get("deleted")]
         self.calls.note("kept", version=version, records=records)
         verdict = self.calls.insist("POST", f"/versions/{version}/verifications", timeout=400).json()
         self.calls.note("verified", answer=verdict)

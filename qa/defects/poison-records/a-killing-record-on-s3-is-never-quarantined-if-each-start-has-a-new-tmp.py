@@ -31,6 +31,9 @@ def exit_codes(name: str, is_fresh: bool) -> list[int]:
         codes.append(attempt("run", store, "--on-poison", "quarantine", env=env).returncode)
     if 0 in codes and [row["id"] for row in rows(store, "out")] != ["tea"]:
         verdict(True, "the table is wrong")
+    # Only the job's child dies now, so the exit codes no longer show that the record kills.
+    if 0 in codes and "died" not in (reasons := df("quarantined", store)):
+        broken("the record was not blamed for a death:", reasons)
     return codes
 
 

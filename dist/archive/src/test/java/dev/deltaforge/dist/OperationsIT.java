@@ -134,7 +134,9 @@ class OperationsIT {
     machines.describe(
         "(?m)^hosts.worker", "hosts.retired = '" + String.join(",", leaving) + "'\n$0");
     machines.awaitHealth();
-    assertThat(blocks("/store/input")).noneMatch(block -> block.matches(".*Live_repl=[012] .*"));
+    assertThat(blocks("/store/input"))
+        .isNotEmpty()
+        .allMatch(block -> block.matches(".*Live_repl=[3-9].*"));
     machines.stop(leaving);
     zones.values().forEach(zone -> zone.removeAll(leaving));
     machines.awaitHealth();

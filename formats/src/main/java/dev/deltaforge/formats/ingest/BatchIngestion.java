@@ -334,6 +334,16 @@ record BatchIngestion(
           them again with the batch's id in the header DeltaForge-Batch."""
               .formatted(submission.id(), repeat.first().number()));
     }
+    if (isSame
+        && submission.noise() == Submission.Noise.EXACT
+        && !RedactionGuard.isExact(repeat.first().content())) {
+      throw new BatchRefusedException(
+          ErrorCode.ID_REUSED,
+          """
+          Batch '%s' was accepted as input version %d, but not as an exact one, so its lines may not \
+          have replaced the kept records. Nothing changed. Send it under a new id."""
+              .formatted(submission.id(), repeat.first().number()));
+    }
     if (!isSame && repeat.isOfKind(isSnapshot()) && repeat.isOfEarlierRelease()) {
       throw new BatchRefusedException(
           ErrorCode.ID_REUSED,

@@ -96,7 +96,7 @@ final class RedactionGuard implements Precondition {
         .orElse(true);
   }
 
-  private static boolean isExact(String content) {
+  static boolean isExact(String content) {
     return content.contains("#" + ContentNotes.EXACT + ":");
   }
 

@@ -205,6 +205,18 @@ class NoiseTest {
   }
 
   @Test
+  void aRedactionIsNoDuplicateOfTheBatchThatWasTakenForNoise() {
+    Submission batch = changes();
+    site.send(batch, line("one", SECOND));
+
+    assertThatThrownBy(() -> site.send(batch.with(Noise.EXACT), line("one", SECOND)))
+        .hasMessageContainingAll("not as an exact one", "new id");
+    Submission exact = changes().with(Noise.EXACT);
+    site.send(exact, line("one", SECOND));
+    assertThat(site.send(exact, line("one", SECOND)).duplicate()).isTrue();
+  }
+
+  @Test
   void anExactBatchTakesNoFileWithNoiseMarkers() {
     Submission batch = changes();
     var file = site.stage(batch, line("one", SECOND));

@@ -16,6 +16,10 @@ class TooLongJobTest {
         record Item(long id, long code) {}
         public void define(Pipeline job) {
           Rows<Item> items = job.input(Input.of("items", Item.class, "id"));
+          for (int i = job.parameters().integer("steps", 0); i > 0; i--) {
+            items = items.groupBy(Long.class, Item::id)
+                .reduce("least " + i, Reducers.min(Long.class, Item::code)).map(Item.class, Item::new);
+          }
           var edges = items.groupBy(Long.class, Item::id);
           Keyed<Long, Long> least = edges.reduce("least", Reducers.min(Long.class, Item::code));
           for (int i = job.parameters().integer("loops"); i > 0; i--) {
@@ -37,5 +41,14 @@ class TooLongJobTest {
     new Deployer("Mine", jar, Map.of("loops", "4"));
     assertThatThrownBy(() -> new Deployer("Mine", jar, Map.of("loops", "5")))
         .hasMessageContaining("4096 stages");
+  }
+
+  @Test
+  void soIsTooLongAChainOfSteps(@TempDir Path folder) throws IOException {
+    List<Path> jar = List.of(JobJars.build(folder, folder.resolve("mine.jar"), SOURCE));
+
+    new Deployer("Mine", jar, Map.of("loops", "0", "steps", "300"));
+    assertThatThrownBy(() -> new Deployer("Mine", jar, Map.of("loops", "0", "steps", "2080")))
+        .hasMessageContaining("750 steps");
   }
 }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -63,6 +64,14 @@ class DebeziumIT {
   record Scored(long id, Optional<String> note, Optional<List<Double>> scores) {}
 
   record Counted(long id, long n, Optional<String> note) {}
+
+  record Scalars(
+      long id,
+      Optional<byte[]> bits,
+      Optional<BigDecimal> amount,
+      Optional<byte[]> blob,
+      Optional<BigDecimal> price,
+      Optional<byte[]> flags) {}
 
   @TempDir Path folder;
   private KafkaBroker kafka;
@@ -293,7 +302,8 @@ class DebeziumIT {
       add(url, Map.of("format", "debezium"));
       database.sql(
           """
-          CREATE TABLE items (id bigint PRIMARY KEY, shop int NOT NULL, note text, scores float8[]);
+          CREATE TABLE items (id bigint PRIMARY KEY, shop int NOT NULL, note text,
+            scores float8[], CONSTRAINT wide UNIQUE (id, shop));
           ALTER TABLE items ALTER scores SET STORAGE EXTERNAL;
           INSERT INTO items SELECT 1, 1, 'new', array_agg(i + 0.5) FROM generate_series(1, 3000) i""");
       connect.snapshot("first");
@@ -308,24 +318,86 @@ class DebeziumIT {
       database.sql(
           """
           ALTER TABLE items REPLICA IDENTITY DEFAULT;
-          UPDATE items SET note = 'default' WHERE id = 1""");
-      assertThatThrownBy(() -> syncAt(5))
-          .hasMessageContainingAll("offset 4", "'scores'", "REPLICA IDENTITY FULL");
+          UPDATE items SET note = 'default' WHERE id = 1;
+          UPDATE items SET id = 3 WHERE id = 1;
+          ALTER TABLE items REPLICA IDENTITY USING INDEX wide;
+          UPDATE items SET shop = 2 WHERE id = 3""");
+      SoftAssertions each = new SoftAssertions();
+      for (int offset : List.of(4, 7, 8)) {
+        add(url, Map.of("format", "debezium", "skip", "0:0-" + (offset - 1)));
+        each.assertThat(catchThrowable(() -> syncAt(9)))
+            .as("offset " + offset)
+            .hasMessageContainingAll("offset " + offset, "'scores'", "REPLICA IDENTITY FULL");
+      }
+      each.assertAll();
 
       database.sql("ALTER TABLE items REPLICA IDENTITY FULL");
       connect.kill();
       connect.snapshot("second");
-      kafka.awaitEnd(TOPIC, 0, 7);
-      database.sql("UPDATE items SET id = 4 WHERE id = 1");
+      kafka.awaitEnd(TOPIC, 0, 11);
+      database.sql("UPDATE items SET id = 4 WHERE id = 3");
       add(url, Map.of("format", "debezium", "partial_updates", "skip"));
-      String snapshot = snapshotThatStops(10);
+      String snapshot = snapshotThatStops(14);
       add(url, Map.of("format", "debezium", "partial_updates", "skip", "snapshots", snapshot));
-      syncAt(10);
+      syncAt(14);
       library.service.run(Mode.AUTO, status -> {});
       assertThat(library.export().get("items"))
           .hasSize(2)
           .containsExactlyInAnyOrderElementsOf(
               database.rows("(SELECT id, note, scores FROM items)"));
+    }
+  }
+
+  @Test
+  void soDoesOneThatMayStandForAnUnchangedScalar(
+      @TempDir Path databaseHome, @TempDir Path kafkaHome, @TempDir Path connectHome)
+      throws Exception {
+    try (var postgres = new PostgresServer(databaseHome);
+        var broker = new KafkaBroker(kafkaHome);
+        var store = new Library(folder);
+        var connect = new Connect(connectHome)) {
+      database = postgres;
+      kafka = broker;
+      library = store;
+      library.deploy(
+          "items",
+          (pipeline, books) ->
+              pipeline.output(
+                  "items", pipeline.input(Input.of("items", Scalars.class, "id")), "id"));
+      String url = kafka.create(TOPIC, 1);
+      add(url, Map.of("format", "debezium"));
+      database.sql(
+          """
+          CREATE TABLE items (id bigint PRIMARY KEY, note text, bits varbit, amount numeric(1000),
+            blob bytea, price numeric(20, 2), flags bit(8));
+          ALTER TABLE items ALTER note SET STORAGE PLAIN, ALTER bits SET STORAGE EXTERNAL,
+            ALTER amount SET STORAGE EXTERNAL, ALTER blob SET STORAGE EXTERNAL;
+          INSERT INTO items (id, bits) VALUES (0, repeat('1', 90000)::varbit);
+          INSERT INTO items (id, note, amount) VALUES (1, repeat('x', 3000), repeat('7', 90)::numeric);
+          INSERT INTO items (id, blob) VALUES (2, repeat('x', 9000)::bytea);
+          INSERT INTO items VALUES (3, '', '101', 1, 'x', NULL, NULL)""");
+      connect.snapshot("first");
+      kafka.awaitEnd(TOPIC, 0, 4);
+      syncAt(4);
+
+      List<String> columns = List.of("bits", "amount", "blob");
+      SoftAssertions each = new SoftAssertions();
+      for (int row = 0; row < columns.size(); row++) {
+        int offset = 4 + row;
+        add(url, Map.of("format", "debezium", "skip", "0:0-" + (offset - 1)));
+        String others =
+            row == 0
+                ? "amount = 1, blob = 'x'"
+                : row == 1 ? "bits = '1', blob = 'x'" : "bits = '1', amount = 1";
+        database.sql(
+            "UPDATE items SET %s, price = 1, flags = 1::bit(8), note = coalesce(note, '') WHERE id = %d"
+                .formatted(others, row));
+        each.assertThat(catchThrowable(() -> syncAt(offset + 1)))
+            .as(columns.get(row))
+            .hasMessageContainingAll(
+                "offset " + offset, "'" + columns.get(row) + "'", "REPLICA IDENTITY FULL");
+      }
+      each.assertAll();
     }
   }
 

@@ -766,6 +766,21 @@ class KafkaSourceIT {
   }
 
   @Test
+  void aTablesTopicWithoutItsStartStopsAlsoIfItWasFirstReadAsPlain() throws Exception {
+    String event = "{\"before\":null, \"op\": \"c\", \"after\": %s}";
+    send(1, "a", event.formatted(book("a", "1")));
+    expire(1, 1);
+    synced(Resume.NONE);
+    send(1, "b", event.formatted(book("b", "1")));
+    stops("format=debezium");
+    add(Map.of("format", "debezium"));
+    stops("offsets 1:0", "--confirm missing");
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("offsets 1:0");
+    assertThat(synced(Resume.RELOAD, MISSING)).isEqualTo("b=1");
+    assertThat(synced(Resume.NONE)).isEqualTo("b=1");
+  }
+
+  @Test
   void aRaisedRetentionCountsOnceTheSourceHasCaughtUpUnderIt() throws Exception {
     followCompacted(1);
     put(0, "a", "1");

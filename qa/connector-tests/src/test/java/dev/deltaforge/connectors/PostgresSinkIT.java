@@ -520,6 +520,40 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     syncAndCompare();
   }
 
+  @ParameterizedTest
+  @CsvSource({"books,words", "words,books"})
+  void rowsThatAreRestoredWhileAnotherTableIsMergedAreLoadedAgain(String merged, String restored)
+      throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.sql("CREATE TABLE my_%1$s AS TABLE %1$s".formatted(name + restored));
+    library.publish("a", "grey");
+    sync(false);
+    library.publish("b", "hen");
+    try (Connection holder = server.connect()) {
+      PostgresServer.sql(holder, "BEGIN; LOCK %s IN SHARE MODE".formatted(name + merged));
+      var step = CompletableFuture.runAsync(() -> catchThrowable(() -> sync(false)));
+      server.awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted");
+      var restore =
+          CompletableFuture.supplyAsync(
+              () ->
+                  catchThrowable(
+                      () ->
+                          editUnguarded(
+                              restored, "DELETE FROM %1$s; INSERT INTO %1$s TABLE my_%1$s")));
+      while (!restore.isDone()
+          && server.sql("SELECT 1 FROM pg_locks WHERE NOT granted").size() < 2) {
+        Thread.sleep(20);
+      }
+      PostgresServer.sql(holder, "COMMIT");
+      step.join();
+      assertThat(restore.join()).isNull();
+    }
+
+    syncAndCompare();
+  }
+
   @Test
   void aTableThatLostItsTriggerIsLoadedAndGuardedAgain() throws Exception {
     add();

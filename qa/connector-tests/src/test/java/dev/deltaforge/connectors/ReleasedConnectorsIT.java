@@ -50,7 +50,7 @@ class ReleasedConnectorsIT {
 
   @ParameterizedTest
   @ValueSource(ints = {6, 7})
-  void everySourceAndSinkGoesOnWithoutAPause(int format) throws Exception {
+  void everySourceAndSinkGoesOnWithoutAPauseOrASecondReload(int format) throws Exception {
     unpack(format);
     try (var lake = new PyIceberg(Map.of());
         var database = new PostgresServer(Files.createDirectory(HOME.resolve("database")));
@@ -84,6 +84,17 @@ class ReleasedConnectorsIT {
         assertThat(lake.rows(inLake, "main")).containsExactlyInAnyOrderElementsOf(expected);
         assertThat(lake.rows(inLake, "v1")).containsExactly(TargetServer.parse(line(1, "offered")));
       }
+
+      // Only a second reload would undo this.
+      database.sql(
+          """
+          SELECT set_config('deltaforge.writer', tgfoid::regproc::text, true) FROM pg_trigger
+            WHERE tgrelid = 'files'::regclass;
+          INSERT INTO files VALUES (99, 'stray')""");
+      today.offer(broker, 4);
+      today.sync();
+      assertThat(database.sql("SELECT id FROM files ORDER BY id"))
+          .containsExactly("1", "2", "3", "4", "99");
     }
   }
 
