@@ -177,6 +177,9 @@ final class KafkaSource implements Source {
       // A broker may not have heard of new partitions yet.
       throw intake.mismatch("'%s' has fewer partitions than it had".formatted(settings.topic()));
     }
+    if (format.isDebezium() && PositionEvidence.in(intake.position()).mayLackStart()) {
+      requireStart(topic.earliest());
+    }
     return saved.withPartitions(topic.partitions());
   }
 

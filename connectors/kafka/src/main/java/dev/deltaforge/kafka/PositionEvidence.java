@@ -12,6 +12,7 @@ import java.util.Map;
  * @param isMirror whether the input was empty when the source began to read this topic
  * @param owesProof whether a slow first read has yet to show that it missed no tombstone
  * @param hasStrays whether a message lay elsewhere than Java's producer would now put its key
+ * @param mayLackStart whether it began as plain records, which need not begin at the first offset
  * @param firstRead how far the read that fills the input has come
  */
 record PositionEvidence(
@@ -20,6 +21,7 @@ record PositionEvidence(
     boolean isMirror,
     boolean owesProof,
     boolean hasStrays,
+    boolean mayLackStart,
     FirstRead firstRead) {
   /** The retention of a topic that is not compacted. */
   static final long FOREVER = Long.MAX_VALUE;
@@ -29,6 +31,7 @@ record PositionEvidence(
   private static final String MIRROR = "mirror";
   private static final String OWES_PROOF = "owes_proof";
   private static final String STRAYS = "strays";
+  private static final String LACKS_START = "lacks_start";
   private static final String FIRST_READ = "first_read";
 
   /** A first read may take many batches and processes, and any gap in it may be of any age. */
@@ -45,6 +48,7 @@ record PositionEvidence(
         position.containsKey(MIRROR),
         position.containsKey(OWES_PROOF),
         position.containsKey(STRAYS),
+        position.containsKey(LACKS_START),
         FirstRead.valueOf(position.getOrDefault(FIRST_READ, FirstRead.ENDED.name())));
   }
 
@@ -59,6 +63,7 @@ record PositionEvidence(
     all.compute(MIRROR, (key, old) -> isMirror ? "true" : null);
     all.compute(OWES_PROOF, (key, old) -> owesProof ? "true" : null);
     all.compute(STRAYS, (key, old) -> hasStrays ? "true" : null);
+    all.compute(LACKS_START, (key, old) -> mayLackStart ? "true" : null);
     all.compute(FIRST_READ, (key, old) -> firstRead == FirstRead.ENDED ? null : firstRead.name());
     return all;
   }

@@ -30,6 +30,7 @@ final class TombstoneGuard {
   private final long startMillis;
   private final long startRetentionMillis;
   private final boolean isMirror;
+  private final boolean mayLackStart;
 
   /** Whether the read depends on nothing from before it: a reload, or the filling of an input. */
   private final boolean isFresh;
@@ -71,6 +72,7 @@ final class TombstoneGuard {
             || (intake.position().isEmpty()
                 ? PositionEvidence.in(left).isMirror() && topic.isThatOf(left)
                 : saved.isMirror());
+    mayLackStart = !format.isDebezium() && (intake.position().isEmpty() || saved.mayLackStart());
     this.caughtUpMillis = isFresh ? startMillis : caughtUpMillis;
     hasStrays =
         saved.hasStrays() || (PositionEvidence.in(left).hasStrays() && topic.isThatOf(left));
@@ -88,7 +90,7 @@ final class TombstoneGuard {
     FirstRead underWay = hasPassedGap ? FirstRead.WITH_GAP : FirstRead.WITHOUT_GAP;
     FirstRead firstRead = isFirst && !hasCaughtUp ? underWay : FirstRead.ENDED;
     return new PositionEvidence(
-        caughtUpMillis, retentionMillis, isMirror, owesProof, hasStrays, firstRead);
+        caughtUpMillis, retentionMillis, isMirror, owesProof, hasStrays, mayLackStart, firstRead);
   }
 
   /**

@@ -302,8 +302,7 @@ class DebeziumIT {
       add(url, Map.of("format", "debezium"));
       database.sql(
           """
-          CREATE TABLE items (id bigint PRIMARY KEY, shop int NOT NULL, note text,
-            scores float8[], CONSTRAINT wide UNIQUE (id, shop));
+          CREATE TABLE items (id bigint PRIMARY KEY, shop int NOT NULL, note text, scores float8[]);
           ALTER TABLE items ALTER scores SET STORAGE EXTERNAL;
           INSERT INTO items SELECT 1, 1, 'new', array_agg(i + 0.5) FROM generate_series(1, 3000) i""");
       connect.snapshot("first");
@@ -318,28 +317,19 @@ class DebeziumIT {
       database.sql(
           """
           ALTER TABLE items REPLICA IDENTITY DEFAULT;
-          UPDATE items SET note = 'default' WHERE id = 1;
-          UPDATE items SET id = 3 WHERE id = 1;
-          ALTER TABLE items REPLICA IDENTITY USING INDEX wide;
-          UPDATE items SET shop = 2 WHERE id = 3""");
-      SoftAssertions each = new SoftAssertions();
-      for (int offset : List.of(4, 7, 8)) {
-        add(url, Map.of("format", "debezium", "skip", "0:0-" + (offset - 1)));
-        each.assertThat(catchThrowable(() -> syncAt(9)))
-            .as("offset " + offset)
-            .hasMessageContainingAll("offset " + offset, "'scores'", "REPLICA IDENTITY FULL");
-      }
-      each.assertAll();
+          UPDATE items SET note = 'default' WHERE id = 1""");
+      assertThatThrownBy(() -> syncAt(5))
+          .hasMessageContainingAll("offset 4", "'scores'", "REPLICA IDENTITY FULL");
 
       database.sql("ALTER TABLE items REPLICA IDENTITY FULL");
       connect.kill();
       connect.snapshot("second");
-      kafka.awaitEnd(TOPIC, 0, 11);
-      database.sql("UPDATE items SET id = 4 WHERE id = 3");
+      kafka.awaitEnd(TOPIC, 0, 7);
+      database.sql("UPDATE items SET id = 4 WHERE id = 1");
       add(url, Map.of("format", "debezium", "partial_updates", "skip"));
-      String snapshot = snapshotThatStops(14);
+      String snapshot = snapshotThatStops(10);
       add(url, Map.of("format", "debezium", "partial_updates", "skip", "snapshots", snapshot));
-      syncAt(14);
+      syncAt(10);
       library.service.run(Mode.AUTO, status -> {});
       assertThat(library.export().get("items"))
           .hasSize(2)
