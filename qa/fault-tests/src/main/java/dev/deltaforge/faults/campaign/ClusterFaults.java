@@ -43,6 +43,7 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
           STANDBY_NAMENODE,
           DATANODE,
           WORKER,
+          Aim.INGEST,
           LEADING_SERVER);
 
   List<Fault> all() {
@@ -53,7 +54,6 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
         List.of(Harm.values()).forEach(harm -> faults.add(onNetwork(harm, aim)));
       }
     }
-    faults.add(onNetwork(Harm.PARTITION, LEADING_SERVER, LEADING_ZOOKEEPER, WORKER));
     faults.add(
         onNetwork(
             Harm.PARTITION,
@@ -68,14 +68,9 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
     faults.add(amidUploads("kill", Signals::kill));
     faults.add(amidUploads("freeze", Signals::freeze));
     faults.add(amidUploads("partition", hit -> network.harm(Harm.PARTITION, hit)));
-    Link missing = new Link(0, 1, State.MISSING);
-    Link slow = new Link(0, 1, State.SLOW);
-    faults.add(onLinks("link missing one way", missing));
-    faults.add(onLinks("link missing both ways", missing, missing.reversed()));
-    faults.add(onLinks("link slow", slow, slow.reversed()));
+    List.of(WORKER, Aim.INGEST).forEach(aim -> faults.addAll(onTasksOf(aim)));
     WITH_DISKS.forEach(aim -> faults.addAll(onDisk(aim)));
     faults.add(common.fullDisk(OTHER_SERVER));
-    faults.add(common.fullDisk(Aim.INGEST));
     faults.addAll(onData());
     faults.add(
         new Fault(
@@ -83,10 +78,26 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
             Company.NONE,
             List.of(WORKER, ACTIVE_MASTER),
             this::forgetAndFailOver));
-    faults.add(new Fault("kill between stages", Company.FIRST, List.of(WORKER), this::killMidRun));
     faults.add(new Fault("1% of tasks failing", Company.FIRST, List.of(), none -> failTasks(0.01)));
     faults.add(new Fault("20% of tasks failing", Company.FIRST, List.of(), none -> failTasks(0.2)));
     return faults;
+  }
+
+  /** Large runs go to Spark's workers, and small ones to the ingest processes. */
+  private List<Fault> onTasksOf(Aim worker) {
+    Link missing = new Link(0, 1, State.MISSING);
+    Link slow = new Link(0, 1, State.SLOW);
+    return List.of(
+        onNetwork(Harm.PARTITION, LEADING_SERVER, LEADING_ZOOKEEPER, worker),
+        onLinks("link missing one way", worker, missing),
+        onLinks("link missing both ways", worker, missing, missing.reversed()),
+        onLinks("link slow", worker, slow, slow.reversed()),
+        new Fault("kill between stages", Company.FIRST, List.of(worker), this::killMidRun),
+        new Fault(
+            "two machines' disks lost",
+            Company.SPARING,
+            List.of(DATANODE, DATANODE, worker, worker),
+            common.disks()::empty));
   }
 
   private Fault onNetwork(Harm harm, Aim... side) {
@@ -104,11 +115,11 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
   }
 
   /** Strikes between two machines, each a worker and a DataNode, which still reach all others. */
-  private Fault onLinks(String kind, Link... damaged) {
+  private Fault onLinks(String kind, Aim worker, Link... damaged) {
     return new Fault(
         kind,
         Company.ANY,
-        List.of(WORKER, DATANODE, WORKER, DATANODE),
+        List.of(worker, DATANODE, worker, DATANODE),
         hit -> {
           Links links = network.links();
           links.damage(List.of(hit.subList(0, 2), hit.subList(2, 4)), List.of(damaged));
@@ -130,11 +141,6 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
         Fault.of("flipped cache", WORKER, this::flipCache),
         Fault.of("flipped cache", OTHER_SERVER, this::flipCache),
         Fault.of("flipped replicas", DATANODE, this::flipReplicas).with(Company.SPARING),
-        new Fault(
-            "two machines' disks lost",
-            Company.SPARING,
-            List.of(DATANODE, DATANODE, WORKER, WORKER),
-            common.disks()::empty),
         new Fault(
             "two disks lost after a write with a third frozen",
             Company.NONE,
