@@ -239,6 +239,7 @@
 
 - [Checking the promises from outside](fault-checker.md)
 - [The new promises under faults](promises.md)
+- [The clients' record, with noise, a loop and a lost zone](clients-record.md)
 - [Fault campaigns](fault-campaigns.md)
 - [What separate machines showed](separate-machines.md)
 - [An independent review of the safety core](safety-review.md)

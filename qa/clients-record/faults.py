@@ -5,7 +5,7 @@ import threading
 import time
 from collections.abc import Iterator
 
-from machines import CLIENTS_ADDRESS, WORKERS, ZONES, Cluster, address, cut_power, send, sh
+from machines import CLIENTS_ADDRESS, CONTROL, WORKERS, ZONES, Cluster, address, cut_power, send, sh
 
 Strike = Iterator[list[str]]
 
@@ -42,13 +42,10 @@ class Faults:
     def split_leader(self) -> Strike:
         """The leader keeps two workers and the clients, and on S3 the store too."""
         hosts = [self._leader(), *self._workers(2)]
-        side = ", ".join([CLIENTS_ADDRESS, *map(address, hosts)])
-        for host in hosts:
-            sh("nft 'add table inet cut; add chain inet cut in { type filter hook input priority 0; }; "
-               f"add rule inet cut in iifname eth0 ip saddr != {{ {side} }} drop'", host)
-        yield hosts
-        for host in hosts:
-            sh("nft delete table inet cut", host)
+        return self._hearing_only(hosts, hosts)
+
+    def leader_without_workers(self) -> Strike:
+        return self._hearing_only([self._leader()], CONTROL)
 
     def slow_link(self) -> Strike:
         [host] = self._workers(1)
@@ -102,6 +99,15 @@ class Faults:
         for host in hosts:
             sh(damage.format(host))
         self.cluster.start(hosts)
+
+    def _hearing_only(self, hosts: list[str], heard: list[str]) -> Strike:
+        side = ", ".join([CLIENTS_ADDRESS, *map(address, heard)])
+        for host in hosts:
+            sh("nft 'add table inet cut; add chain inet cut in { type filter hook input priority 0; }; "
+               f"add rule inet cut in iifname eth0 ip saddr != {{ {side} }} drop'", host)
+        yield hosts
+        for host in hosts:
+            sh("nft delete table inet cut", host)
 
     def _frozen(self, hosts: list[str]) -> Strike:
         assert send(hosts, signal.SIGSTOP)

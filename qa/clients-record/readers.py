@@ -52,16 +52,16 @@ class Readers:
             status = self.calls.insist("GET", "/status", timeout=4).json()
             if status["version"] > version:
                 start = f"from={version}&from_id={version_id}" if version else "from=0"
-                reply = self.calls.insist("GET", f"/tables/{table}/changes?{start}&to={status['version']}", timeout=30)
+                reply = self.calls.insist("GET", f"/tables/{table}/changes?{start}&to={status['version']}")
                 changes = [json.loads(line) for line in reply.body.splitlines()]
                 came, went = ([it["row"] for it in changes if it["op"] == op] for op in "+-")
                 self.calls.note("changes", reply, table=table, first=version, last=status["version"],
                                 digest=digest_of(came) - digest_of(went))
                 self._followed[table] = status["version"], status["version_id"]
 
-    def list_versions(self, limit: int = 60) -> None:
+    def list_versions(self) -> None:
         """Also finds out with which parameters each job was deployed."""
-        for version in self.calls.insist("GET", f"/versions?limit={limit}", timeout=60).json()["versions"]:
+        for version in self.calls.insist("GET", "/versions?limit=60").json()["versions"]:
             number, job = version["version"], version["job"]
             if number and job not in self._jobs:
                 [about] = self.calls.insist("GET", f"/tables/about/rows?version={number}").json()["rows"]
@@ -78,7 +78,7 @@ class Readers:
         for table in TABLES:
             self.scan(table)
         self.follow()
-        self.list_versions(10000)
+        self.list_versions()
         log = self.calls.insist("GET", "/batches?limit=10000", timeout=120).json()["batches"]
         self.calls.note("log", batches=sorted((it["input_version"], it["id"], it["pending"]) for it in log))
         kept = self.calls.insist("GET", f"/inputs/pages/splits/0?version={version}&confirm=true", timeout=120)

@@ -34,7 +34,7 @@ class Load:
             (readers.status, 0.1),
             (lambda: readers.scan(random.choice(TABLES)), 5),
             (readers.follow, 3),
-            (readers.list_versions, 10)]
+            (readers.list_versions, 3)]
         self._threads = [threading.Thread(target=self._repeat, args=client, daemon=True) for client in clients]
         for thread in self._threads:
             thread.start()
@@ -58,7 +58,7 @@ def main(product: str, storage: str, seed: str, *names: str) -> None:
     top, prefix = DEPLOYMENTS[0]
     cluster = Cluster(product, storage == "s3",
                       f"--pipeline Crawl --jar crawl.jar --param top={top} --param prefix={prefix} "
-                      "--serve-option=--keep=10000")
+                      "--serve-option=--keep=100")
     calls = Calls(cluster.token, "record.jsonl")
     calls.note("deploying", top=top, prefix=prefix)
     writers, readers = Writers(calls, product, int(seed)), Readers(calls)
