@@ -16,7 +16,9 @@ Event = dict[str, Any]
 def highest_before(events: Iterable[Event], field: str) -> Callable[[Event], int]:
     """Returns the highest value that any client had been told before a request began."""
     told = sorted((it["ended"], it[field]) for it in events)
-    highest: list[int] = [0, *itertools.accumulate((value for _, value in told), max)]
+    highest = [0]
+    for _, value in told:
+        highest.append(max(highest[-1], value))
     return lambda event: highest[bisect.bisect_left(told, (event["began"], 0))]
 
 
