@@ -15,5 +15,5 @@ A page in [`bugs`](bugs/README.md) that names a script without a link may mean o
 
 ## One harness
 
-Later trials brought the folder to 134 scripts and 19 libraries, each named after its trial, with eight copies of "wait until" and six of "start a server". They now lie in twelve folders by subject, and eleven of those libraries are gone. That removed 2,200 lines.
+Later trials brought the folder to 134 scripts and 19 libraries, each named after its trial, with nine copies of "wait until". They now lie in twelve folders by subject, and eleven of those libraries are gone. That removed 2,200 lines.
 Each script keeps its own heap, sizes and verdict. We did not merge the three ways to start a cluster, since their JVM options are part of what their scripts test.

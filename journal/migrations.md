@@ -18,4 +18,4 @@ Reading those places gave three kinds.
 
 None of these options was built.
 
-**We also looked for code that only keeps old programs running, and found none worth a change.** No method is deprecated, no option is hidden, and an old client is refused by name. A search for repeated passages and for methods without callers gave about 100 lines.
+**We also looked for code that only keeps old programs running, and found none worth a change.** No method is deprecated, and no option is hidden. A search for repeated passages and for methods without callers gave about 100 lines.
