@@ -157,7 +157,7 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
   }
 
   /**
-   * Returns whether it is one of the {@link Detours}, after which a crawler often gets the page.
+   * Returns whether it is one of the {@link TransientResponses}, after which a crawler often gets the page.
    */
   boolean isDetour() {
     return kind == Kind.FAILED && !head.equals(Head.NONE);
@@ -178,7 +178,7 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
       Head head = Head.of(record, block);
       int status = head.status();
       String type = mediaType(head.headers());
-      Optional<String> detour = Detours.reasonOf(head, url);
+      Optional<String> detour = TransientResponses.reasonOf(head, url);
       boolean isPage = !hasNoPage(status, type);
       if (status == 304) {
         return new WarcCapture(Kind.UNCHANGED, "status 304", head);

@@ -8,7 +8,7 @@ import org.netpreserve.jwarc.MessageHeaders;
 import org.netpreserve.jwarc.URIs;
 
 /** Recognizes answers that only ask the crawler to come again, and so say nothing of the page. */
-final class Detours {
+final class TransientResponses {
   /** Cloudflare, Amazon, Vercel and DataDome mark the answers that they give in a site's place. */
   private static final List<String> FIREWALLS =
       List.of("CF-Mitigated", "X-Amzn-WAF-Action", "X-Vercel-Mitigated", "X-DD-B");
@@ -16,7 +16,7 @@ final class Detours {
   private static final List<String> QUOTAS =
       List.of("RateLimit-Remaining", "X-RateLimit-Remaining", "X-Rate-Limit-Remaining");
 
-  private Detours() {}
+  private TransientResponses() {}
 
   /** Returns why this answer to a request for {@code url} is no definite one, if it is not. */
   static Optional<String> reasonOf(Head answer, String url) {
