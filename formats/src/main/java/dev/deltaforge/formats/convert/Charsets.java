@@ -3,7 +3,7 @@ package dev.deltaforge.formats.convert;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.deltaforge.formats.json.Utf8;
+import dev.deltaforge.formats.json.Utf8Validator;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Optional;
@@ -69,7 +69,7 @@ final class Charsets {
    * then what the statistics of languages say, and then the standard's usual default.
    */
   private static byte[] guess(byte[] page, String declarations) {
-    if (Utf8.isValid(page)) {
+    if (Utf8Validator.isValid(page)) {
       return page;
     }
     String text = new String(page, UTF_8);

@@ -9,7 +9,7 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.FetchShape;
 import dev.deltaforge.formats.convert.WarcCapture.Head;
 import dev.deltaforge.formats.json.NamedValue;
-import dev.deltaforge.formats.json.Utf8;
+import dev.deltaforge.formats.json.Utf8Validator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -126,7 +126,7 @@ public final class FetchFields {
   /** The library reads a header as Latin-1, but browsers take a Location for UTF-8 if it is. */
   private static String decoded(String value) {
     byte[] bytes = value.getBytes(ISO_8859_1);
-    return value.chars().allMatch(c -> c <= 0xFF) && Utf8.isValid(bytes)
+    return value.chars().allMatch(c -> c <= 0xFF) && Utf8Validator.isValid(bytes)
         ? new String(bytes, UTF_8)
         : value;
   }

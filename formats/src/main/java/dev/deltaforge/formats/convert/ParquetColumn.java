@@ -5,7 +5,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.codec.Shape.Scalar;
 import dev.deltaforge.formats.json.EncodedFields;
-import dev.deltaforge.formats.json.Utf8;
+import dev.deltaforge.formats.json.Utf8Validator;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -160,7 +160,7 @@ final class ParquetColumn {
       begin().writeDecimal(ParquetValues.decimalOf(bytes, decimal));
     } else if (scalar == Scalar.BYTES) {
       begin().writeBinary(bytes);
-    } else if (Utf8.isValid(bytes)) {
+    } else if (Utf8Validator.isValid(bytes)) {
       begin().writeUtf8(bytes, 0, bytes.length);
     } else {
       return false;

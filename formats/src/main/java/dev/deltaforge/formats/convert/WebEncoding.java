@@ -2,7 +2,7 @@ package dev.deltaforge.formats.convert;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.deltaforge.formats.json.Utf8;
+import dev.deltaforge.formats.json.Utf8Validator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -58,7 +58,7 @@ record WebEncoding(String name) {
 
   /** Returns the bytes from {@code start} on as valid UTF-8. Malformed ones become U+FFFD. */
   byte[] toUtf8(byte[] bytes, int start) {
-    return equals(UTF_8) && start == 0 && Utf8.isValid(bytes)
+    return equals(UTF_8) && start == 0 && Utf8Validator.isValid(bytes)
         ? bytes
         : decode(bytes, start).getBytes(StandardCharsets.UTF_8);
   }

@@ -159,7 +159,7 @@ final class JsonStrings {
         return at;
       }
       while (bytes[at] < 0) {
-        int length = Utf8.sequenceLength(bytes, at);
+        int length = Utf8Validator.sequenceLength(bytes, at);
         if (length == 0) {
           throw new BadLineException("is not valid UTF-8");
         }

@@ -5,12 +5,12 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Checks UTF-8 as RFC 3629 does: no overlong forms, no surrogates, and nothing above U+10FFFF. */
-public final class Utf8 {
+public final class Utf8Validator {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long HIGH_BITS = 0x8080808080808080L;
 
-  private Utf8() {}
+  private Utf8Validator() {}
 
   public static boolean isValid(byte[] text) {
     for (int at = 0, length; at < text.length; at += length) {
