@@ -13,7 +13,7 @@ import dev.deltaforge.formats.ingest.FileKeys.FileKey;
 import dev.deltaforge.formats.ingest.FileKeys.KeyedStream;
 import dev.deltaforge.formats.ingest.InboxClaim.Asker;
 import dev.deltaforge.formats.marker.Marking;
-import dev.deltaforge.formats.marker.Markings;
+import dev.deltaforge.formats.marker.MarkerContext;
 import dev.deltaforge.formats.parse.HelperThreads;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser;
@@ -80,7 +80,7 @@ public final class Ingest implements AutoCloseable {
   private final BufferPool buffers;
   private final UploadAdmission admission;
   private final OrderKinds orderKinds;
-  private final Markings markings;
+  private final MarkerContext markings;
   private volatile Supplier<List<ParseCall.Target>> ingestProcesses = List::of;
   private volatile Supplier<List<NoiseCall.Target>> functionCallers = List::of;
   private volatile Optional<ParseCall.Target> child = Optional.empty();
@@ -110,7 +110,7 @@ public final class Ingest implements AutoCloseable {
     this.store = store;
     ingestions = new Ingestions(store, job, knownJob, outgoingJob, formerInputs);
     orderKinds = new OrderKinds(store);
-    markings = new Markings(store, input -> knownJob.get().input(Optional.of(input)).keyShape());
+    markings = new MarkerContext(store, input -> knownJob.get().input(Optional.of(input)).keyShape());
     helperThreads = new HelperThreads(threads);
     buffers = new BufferPool(Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD), WAIT_FOR_MEMORY);
     admission = new UploadAdmission(heap / 5, WAIT_FOR_TURN);
@@ -129,7 +129,7 @@ public final class Ingest implements AutoCloseable {
   }
 
   /** Returns what finds the records that need not be written. */
-  public Markings markings() {
+  public MarkerContext markings() {
     return markings;
   }
 
@@ -455,7 +455,7 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  /** As {@link Markings#begin}. */
+  /** As {@link MarkerContext#begin}. */
   Marking markingOf(BatchIngestion ingestion, boolean isWholeBatch) {
     LongSupplier head =
         () -> ingestion.upload().outlook().map(UploadContext::version).orElseGet(store::peekHead);

@@ -20,7 +20,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /** What all the uploads of one process share to make markers. Thread-safe. */
-public final class Markings {
+public final class MarkerContext {
   /** A smaller record costs less to write than to look up. */
   private static final int LEAST_BYTES = 256;
 
@@ -42,7 +42,7 @@ public final class Markings {
   private volatile int leastBytes = LEAST_BYTES;
 
   /** {@code keyOf} returns the layout of an input's keys. */
-  public Markings(Store store, Function<String, Shape> keyOf) {
+  public MarkerContext(Store store, Function<String, Shape> keyOf) {
     this.store = store;
     this.keyOf = input -> keys.computeIfAbsent(input, keyOf);
     lookup =
