@@ -28,18 +28,18 @@ public final class CheckedSum<V, R> {
     this.reducer = reducer;
     codec = reducer.values();
     hasFloats = mayAddFloats(codec.shape());
-    onCopies = Repeat.onCopies(codec, hasFloats ? this::addChecked : reducer::add);
+    onCopies = WeightMultiplier.onCopies(codec, hasFloats ? this::addChecked : reducer::add);
   }
 
   /** Returns the sum with so many copies of a value added, or taken away. */
   public V add(V sum, V value, long copies) {
     if (copies > 0) {
-      V all = Repeat.times(copies, value, onCopies);
+      V all = WeightMultiplier.times(copies, value, onCopies);
       return hasFloats ? addChecked(sum, all) : reducer.add(sum, all);
     }
     byte[] gone = encode(value);
     require(minus(gone, gone), zero(), "add(a, negate(a)) = zero");
-    return addChecked(sum, Repeat.times(-copies, reducer.negate(value), onCopies));
+    return addChecked(sum, WeightMultiplier.times(-copies, reducer.negate(value), onCopies));
   }
 
   /** The keys of a map and the elements of a set are not added. */

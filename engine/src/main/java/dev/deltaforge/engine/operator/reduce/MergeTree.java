@@ -150,7 +150,7 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer, RowWriter.Reco
       this.reducer = reducer;
       newNode = new RowWriter().telling(check);
       this.group = group;
-      merge = Repeat.onCopies(reducer.values(), reducer::merge);
+      merge = WeightMultiplier.onCopies(reducer.values(), reducer::merge);
       leafValues = context.thresholds().layout().treeLeafValues();
       values = context.saved(set);
       nodes = context.saved(MergeTree.nodesOf(set));
@@ -225,7 +225,7 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer, RowWriter.Reco
       closeBelow(shared < 0 ? DEPTH : shared);
       System.arraycopy(row.row(), start, lastPath, 0, DEPTH);
       V value = reducer.values().read(in.reset(row.row(), start + DEPTH));
-      Summary<V> all = new Summary<>(1, Repeat.times(copies, value, merge));
+      Summary<V> all = new Summary<>(1, WeightMultiplier.times(copies, value, merge));
       unfinished.set(DEPTH, plus(unfinished.get(DEPTH), all));
     }
 

@@ -7,8 +7,8 @@ import dev.deltaforge.api.codec.Shape;
 import java.util.function.BinaryOperator;
 
 /** Accounts for a value's weight in logarithmic time. */
-final class Repeat {
-  private Repeat() {}
+final class WeightMultiplier {
+  private WeightMultiplier() {}
 
   /**
    * Returns a function that may be given one value twice, and leaves it as it is. Only an array can
