@@ -5,7 +5,7 @@ import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submitted;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.metadata.UploadContext;
@@ -43,7 +43,7 @@ public interface Acceptor {
    * the call.
    */
   static boolean rulesOut(DeltaForgeException failure) {
-    return Attempt.isRefusal(failure) || failure instanceof SendAgainException;
+    return BatchAttempt.isRefusal(failure) || failure instanceof SendAgainException;
   }
 
   /** Accepts an upload, or throws. */

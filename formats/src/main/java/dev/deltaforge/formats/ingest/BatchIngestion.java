@@ -25,7 +25,7 @@ import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.store.StorageClock;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
@@ -74,7 +74,7 @@ record BatchIngestion(
       Optional<Supplier<JobCode>> later,
       Submission submission,
       Optional<Receipt> earlier,
-      Attempt attempt,
+      BatchAttempt attempt,
       KeptKeys.Owners owners,
       FunctionFence fence) {
     jobs.requireKnownChecks();

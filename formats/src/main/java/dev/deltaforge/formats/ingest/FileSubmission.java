@@ -11,7 +11,7 @@ import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.RequestKeys;
 import dev.deltaforge.store.model.Batch;
@@ -70,7 +70,7 @@ record FileSubmission(
     }
   }
 
-  private Submitted submit(Attempt attempt, List<BatchKeys> keys) {
+  private Submitted submit(BatchAttempt attempt, List<BatchKeys> keys) {
     Set<String> places = new HashSet<>();
     for (int tries = 1; ; tries++) {
       try {

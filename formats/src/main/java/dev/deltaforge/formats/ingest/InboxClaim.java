@@ -17,7 +17,7 @@ import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Inbox;
 import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.RequestKeys;
 import dev.deltaforge.store.model.Batch;
@@ -300,7 +300,7 @@ final class InboxClaim {
       taken.stream().filter(ClaimedPath::isToBeMoved).forEach(this::take);
       return upload.accept(batch);
     } catch (DeltaForgeException e) {
-      boolean isRefusal = Attempt.isRefusal(e);
+      boolean isRefusal = BatchAttempt.isRefusal(e);
       if ((isRefusal || upload.hasMetSeal()) && giveBack(taken)) {
         throw e;
       }

@@ -36,7 +36,7 @@ import dev.deltaforge.store.PendingReader;
 import dev.deltaforge.store.StorageClock;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.UploadFile;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.model.Batch;
@@ -236,7 +236,7 @@ public final class Ingest implements AutoCloseable {
 
   private <T> T runOnce(Submission submission, Function<JointIngestion, T> work) {
     try (BatchKeys keys = new BatchKeys(submission)) {
-      return ingestions.run(List.of(submission), Attempt.ONLY, List.of(keys), work);
+      return ingestions.run(List.of(submission), BatchAttempt.ONLY, List.of(keys), work);
     } finally {
       markings.end(submission.id());
     }
@@ -444,7 +444,7 @@ public final class Ingest implements AutoCloseable {
       return staged;
     } catch (DeltaForgeException e) {
       // The bytes that were read ahead are gone afterwards.
-      for (int i = 0; i < sources.size() && Attempt.isRefusal(e); i++) {
+      for (int i = 0; i < sources.size() && BatchAttempt.isRefusal(e); i++) {
         UploadSource source = sources.get(i);
         var unused = sent.get(i).key(() -> source.compression().decompress(source.bytes()));
       }

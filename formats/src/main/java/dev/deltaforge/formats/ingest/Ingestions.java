@@ -8,7 +8,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.UploadContext;
 import java.lang.ref.WeakReference;
@@ -59,7 +59,7 @@ final class Ingestions {
   /** Works on a batch. No refusal leaves here without a word of the batch that has its id. */
   <T> T run(
       List<Submission> shares,
-      Attempt attempt,
+      BatchAttempt attempt,
       List<BatchKeys> keys,
       Function<JointIngestion, T> work) {
     Submission submission = shares.get(0);
@@ -90,7 +90,7 @@ final class Ingestions {
   }
 
   /** Begins on one input of a batch, whose id may have an {@code earlier} receipt. */
-  private BatchIngestion beginShare(Submission share, Optional<Receipt> earlier, Attempt attempt) {
+  private BatchIngestion beginShare(Submission share, Optional<Receipt> earlier, BatchAttempt attempt) {
     // Its producer could leave the input out then, whichever inputs the job has now.
     Submission named =
         earlier
@@ -123,7 +123,7 @@ final class Ingestions {
     return e.code().blame() == ErrorCode.Blame.CALLER || e.code() == ErrorCode.DAMAGED_FILE;
   }
 
-  private BatchIngestion begin(Submission submission, Optional<Receipt> earlier, Attempt attempt) {
+  private BatchIngestion begin(Submission submission, Optional<Receipt> earlier, BatchAttempt attempt) {
     if (!hasBatches
         && attempt.outlook().map(UploadContext::accepted).orElseGet(store::peekAccepted) > 0) {
       hasBatches = true;

@@ -12,7 +12,7 @@ import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.UploadContext;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -67,7 +67,7 @@ public record ParseCall(
     ingest.store().follow(outlook);
     List<Submission> share = batch.submissions();
     // The caller keeps any refusal, since only the caller knows the whole batch.
-    return Attempt.make(
+    return BatchAttempt.make(
         outlook,
         batch.id(),
         Set::of,

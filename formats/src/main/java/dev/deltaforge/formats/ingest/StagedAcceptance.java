@@ -10,7 +10,7 @@ import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.Upload.Accepted;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.model.Batch;
@@ -51,7 +51,7 @@ record StagedAcceptance(Store store, Ingestions ingestions, OrderKinds orderKind
           return first;
         };
     try {
-      return Attempt.make(
+      return BatchAttempt.make(
           upload.outlook(),
           upload.batch().id(),
           keys,

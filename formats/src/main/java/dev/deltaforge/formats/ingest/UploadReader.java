@@ -16,7 +16,7 @@ import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.UploadFile;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.RequestKeys;
 import dev.deltaforge.store.model.Part;
 import java.io.InputStream;
@@ -117,7 +117,7 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads 
       RequestKeys ifRefused,
       Function<BatchIngestion, T> work) {
     ingest.store().follow(ticket.outlook());
-    return Attempt.make(
+    return BatchAttempt.make(
         ticket.outlook(),
         submission.id(),
         ifRefused,
@@ -133,7 +133,7 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads 
                     all -> work.apply(all.shares().get(0)));
           } catch (DeltaForgeException e) {
             boolean isNoVerdict =
-                Attempt.isRefusal(e)
+                BatchAttempt.isRefusal(e)
                     && HeapLimits.areTheCauseOf(e)
                     && ticket.heapBytes() > LocalAcceptor.HEAP_BYTES;
             throw isNoVerdict

@@ -13,7 +13,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.zset.Partitions;
 import java.io.ByteArrayInputStream;
@@ -104,7 +104,7 @@ class SnapshotTest extends SiteTest {
             Optional.empty(),
             dump,
             Optional.empty(),
-            Attempt.ONLY,
+            BatchAttempt.ONLY,
             KeptKeys.Owners.NONE,
             new FunctionFence(site.store, input -> InputFunction.NONE))) {
       Batch checked =

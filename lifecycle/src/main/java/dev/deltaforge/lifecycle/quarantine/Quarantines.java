@@ -17,7 +17,7 @@ import dev.deltaforge.store.PendingReader;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.Upload.Accepted;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.RequestKeys;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
@@ -233,7 +233,7 @@ public record Quarantines(Store store, JobCode job) {
                 Batch.of(request.id(), input, content, Instant.now(), operation.get()), attempt));
   }
 
-  private Submitted accept(Batch batch, Attempt attempt) {
+  private Submitted accept(Batch batch, BatchAttempt attempt) {
     try (Upload upload = store.upload(attempt)) {
       Accepted accepted = upload.accept(batch);
       return new Submitted(accepted.inputVersion(), accepted.duplicate(), 0);

@@ -9,7 +9,7 @@ import dev.deltaforge.protocol.BatchList;
 import dev.deltaforge.protocol.BatchSummary;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.store.io.Folders;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.RetentionState.RollbackLease;
@@ -44,7 +44,7 @@ record RollbackRequest(
     boolean confirmed,
     Runnable check,
     Runnable guard,
-    Attempt attempt) {
+    BatchAttempt attempt) {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackRequest.class);
 
   /**

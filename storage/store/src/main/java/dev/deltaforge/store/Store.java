@@ -14,7 +14,7 @@ import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.log.IdentityGuard;
 import dev.deltaforge.store.log.LogStore;
 import dev.deltaforge.store.log.Register;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.CopiedLogs;
 import dev.deltaforge.store.metadata.MendedTables;
@@ -271,8 +271,8 @@ public final class Store implements AutoCloseable {
   }
 
   /** Works on a request under this id, so that no other try is accepted after its refusal. */
-  public <T> T attempt(String id, RequestKeys keys, Function<Attempt, T> work) {
-    return Attempt.make(logs.batches(), id, keys, work);
+  public <T> T attempt(String id, RequestKeys keys, Function<BatchAttempt, T> work) {
+    return BatchAttempt.make(logs.batches(), id, keys, work);
   }
 
   /** Returns what an upload under this id must know, in whichever process it is read. */
@@ -321,11 +321,11 @@ public final class Store implements AutoCloseable {
 
   /** Starts a batch that nobody sends twice. */
   public Upload upload() {
-    return upload(Attempt.ONLY);
+    return upload(BatchAttempt.ONLY);
   }
 
   /** Starts a batch. */
-  public Upload upload(Attempt attempt) {
+  public Upload upload(BatchAttempt attempt) {
     if (!hasWholeBatchLog && attempt.outlook().isEmpty()) {
       // Otherwise the new batch would get a published number, and no run would take it.
       long published = head().inputVersion();

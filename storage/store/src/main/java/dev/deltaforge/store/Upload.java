@@ -11,7 +11,7 @@ import dev.deltaforge.store.clean.TakenList;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.Precondition;
@@ -34,7 +34,7 @@ public final class Upload implements AutoCloseable {
   private final Backlog backlog;
   private final Workspace workspace;
   private final String folder;
-  private final Attempt attempt;
+  private final BatchAttempt attempt;
   private final List<Runnable> whenClosed = new ArrayList<>();
   private String offeredId;
   private boolean isShared;
@@ -48,7 +48,7 @@ public final class Upload implements AutoCloseable {
       UploadHold hold,
       Backlog backlog,
       LongSupplier number,
-      Attempt attempt) {
+      BatchAttempt attempt) {
     this.attempt = attempt;
     this.storage = storage;
     this.batches = batches;

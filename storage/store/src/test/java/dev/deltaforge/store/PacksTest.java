@@ -8,7 +8,7 @@ import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.PackName;
 import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.UploadContext;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
@@ -140,7 +140,7 @@ class PacksTest {
 
   private void accept(String id) {
     var unused =
-        Attempt.make(
+        BatchAttempt.make(
             outlooks.get(id),
             id,
             Set::of,

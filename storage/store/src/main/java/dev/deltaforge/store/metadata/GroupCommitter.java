@@ -355,7 +355,7 @@ final class GroupCommitter {
    * @param place where in the log it may go
    */
   record BatchProposal(
-      Batch batch, String upload, Set<String> adopted, Place place, Attempt attempt)
+      Batch batch, String upload, Set<String> adopted, Place place, BatchAttempt attempt)
       implements Proposal {
     @Override
     public String id() {

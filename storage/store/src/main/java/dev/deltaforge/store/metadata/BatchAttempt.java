@@ -22,10 +22,10 @@ import java.util.function.Function;
  * would pass now, and undo the edits. So a refusal is entered in the log before anyone is told of
  * it, and the log never accepts that request under that id afterwards.
  */
-public final class Attempt {
+public final class BatchAttempt {
   /** For a batch that nobody sends twice. */
-  public static final Attempt ONLY =
-      new Attempt("", Set::of, Optional.empty(), null, Integer.MAX_VALUE);
+  public static final BatchAttempt ONLY =
+      new BatchAttempt("", Set::of, Optional.empty(), null, Integer.MAX_VALUE);
 
   private final String id;
   private final RequestKeys keys;
@@ -38,7 +38,7 @@ public final class Attempt {
   /** Whether this copies a refused call. The files that it found have not been judged then. */
   private volatile boolean isOfRefusedCall;
 
-  private Attempt(
+  private BatchAttempt(
       String id,
       RequestKeys keys,
       Optional<Receipt> earlier,
@@ -52,8 +52,8 @@ public final class Attempt {
   }
 
   /** Does the work. If that refuses the request, the refusal is durable before it is thrown. */
-  public static <T> T make(BatchLog log, String id, RequestKeys keys, Function<Attempt, T> work) {
-    return make(new Attempt(id, keys, log.peekReceipt(id), null, 0), log::refuse, work);
+  public static <T> T make(BatchLog log, String id, RequestKeys keys, Function<BatchAttempt, T> work) {
+    return make(new BatchAttempt(id, keys, log.peekReceipt(id), null, 0), log::refuse, work);
   }
 
   /** As the other {@code make}, for a log that another process may keep. */
@@ -62,13 +62,13 @@ public final class Attempt {
       String id,
       RequestKeys keys,
       Function<Refusal, Optional<Receipt>> refuse,
-      Function<Attempt, T> work) {
+      Function<BatchAttempt, T> work) {
     return make(
-        new Attempt(id, keys, Optional.ofNullable(outlook.earlier()), outlook, 0), refuse, work);
+        new BatchAttempt(id, keys, Optional.ofNullable(outlook.earlier()), outlook, 0), refuse, work);
   }
 
   private static <T> T make(
-      Attempt attempt, Function<Refusal, Optional<Receipt>> refuse, Function<Attempt, T> work) {
+      BatchAttempt attempt, Function<Refusal, Optional<Receipt>> refuse, Function<BatchAttempt, T> work) {
     try {
       return work.apply(attempt);
     } catch (DeltaForgeException e) {
