@@ -21,7 +21,7 @@ import dev.deltaforge.server.http.Listener;
 import dev.deltaforge.server.http.ProcessHeader;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.server.metrics.Metrics;
-import dev.deltaforge.server.peer.Calls;
+import dev.deltaforge.server.peer.LongCalls;
 import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.server.peer.Roster;
 import dev.deltaforge.server.routes.BatchRoutes;
@@ -71,7 +71,7 @@ public final class IngestServer implements AutoCloseable {
     worker = tasks.map(settings -> new ResidentWorker(store, peers, address.host(), settings));
     peers.serve(
         ResidentWorker.TOPIC, String.class, url -> worker.map(it -> it.describe(url)).orElse(null));
-    var calls = new Calls(peers);
+    var calls = new LongCalls(peers);
     var roster = new Roster(System::nanoTime);
     socket = new OwnerSocket(peers, address.host());
     FingerprintLookup unlisted = (version, input, probes) -> new BitSet();
@@ -149,11 +149,11 @@ public final class IngestServer implements AutoCloseable {
   }
 
   /** A version's whole state may not fit this heap, and the servers have it anyway. */
-  private List<Segment> segmentsOf(FingerprintRange range, Calls calls) {
+  private List<Segment> segmentsOf(FingerprintRange range, LongCalls calls) {
     return List.of(ask(calls, OwnerLookup.SEGMENTS, range, Segment[].class));
   }
 
-  private Optional<Register.Entry> deploymentEntry(Calls calls, String generation) {
+  private Optional<Register.Entry> deploymentEntry(LongCalls calls, String generation) {
     try {
       return Optional.of(ask(calls, ServerUploads.DEPLOYMENT, generation, Register.Entry.class));
     } catch (DeltaForgeException e) {
@@ -162,7 +162,7 @@ public final class IngestServer implements AutoCloseable {
     }
   }
 
-  private <R> R ask(Calls calls, String topic, Object call, Class<R> type) {
+  private <R> R ask(LongCalls calls, String topic, Object call, Class<R> type) {
     List<String> servers = leader.servers();
     String server =
         servers.stream().filter(url -> !calls.isSilent(url)).findFirst().orElse(servers.get(0));

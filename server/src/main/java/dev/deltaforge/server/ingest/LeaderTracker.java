@@ -2,7 +2,7 @@ package dev.deltaforge.server.ingest;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.NoRoom;
-import dev.deltaforge.server.peer.Calls;
+import dev.deltaforge.server.peer.LongCalls;
 import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.server.peer.Roster;
 import dev.deltaforge.store.io.Daemons;
@@ -22,7 +22,7 @@ final class LeaderTracker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderTracker.class);
   private static final Duration WITHOUT_A_LEADER_EVERY = Duration.ofSeconds(1);
 
-  private final Calls calls;
+  private final LongCalls calls;
   private final Roster roster;
   private final Thread thread = Daemons.named("roster").newThread(this::keepReporting);
   private volatile List<String> servers;
@@ -31,7 +31,7 @@ final class LeaderTracker implements AutoCloseable {
   private volatile boolean isOutdated;
   private String ownUrl;
 
-  LeaderTracker(List<String> servers, Calls calls, Roster roster) {
+  LeaderTracker(List<String> servers, LongCalls calls, Roster roster) {
     this.servers = List.copyOf(servers);
     this.calls = calls;
     this.roster = roster;

@@ -11,7 +11,7 @@ import dev.deltaforge.formats.ingest.Acceptor.Ticket;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submitted;
-import dev.deltaforge.server.peer.Calls;
+import dev.deltaforge.server.peer.LongCalls;
 import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.server.peer.Roster;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
@@ -53,7 +53,7 @@ final class RemoteAcceptor implements Acceptor {
   private record Staged(JointBatch batch, List<List<StagedBatch>> files) {}
 
   private final Peers peers;
-  private final Calls calls;
+  private final LongCalls calls;
   private final Supplier<List<String>> servers;
   private final Optional<Acceptor> own;
   private final Supplier<String> generation;
@@ -70,7 +70,7 @@ final class RemoteAcceptor implements Acceptor {
    */
   RemoteAcceptor(
       Peers peers,
-      Calls calls,
+      LongCalls calls,
       Supplier<List<String>> servers,
       Optional<Acceptor> own,
       Supplier<String> generation,

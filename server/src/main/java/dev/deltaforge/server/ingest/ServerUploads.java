@@ -22,7 +22,7 @@ import dev.deltaforge.server.election.Candidate;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.election.SingleServerElection;
 import dev.deltaforge.server.http.Route;
-import dev.deltaforge.server.peer.Calls;
+import dev.deltaforge.server.peer.LongCalls;
 import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.server.peer.Roster;
 import dev.deltaforge.server.routes.BatchRoutes;
@@ -59,7 +59,7 @@ public final class ServerUploads implements AutoCloseable {
   private final Election election;
   private final Peers peers;
   private final WorkerDirectory directory;
-  private final Calls calls;
+  private final LongCalls calls;
   private final Optional<ChildCalls> childCalls;
   private final OwnerSocket socket;
   private final BatchRoutes batches;
@@ -84,7 +84,7 @@ public final class ServerUploads implements AutoCloseable {
     this.peers = peers;
     directory = new WorkerDirectory(peers, roster::urls);
     storeName = BatchRoutes.nameOf(store);
-    calls = new Calls(peers);
+    calls = new LongCalls(peers);
     childCalls = child.map(ChildCalls::new);
     socket = new OwnerSocket(peers, host);
     Function<FingerprintRange, List<Segment>> segments = range -> range.segmentsIn(store);

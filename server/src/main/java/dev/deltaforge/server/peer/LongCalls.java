@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
  * Calls that may rightly take long, and so are waited for as long as their process shows signs of
  * life. Thread-safe.
  */
-public final class Calls {
+public final class LongCalls {
   private static final Duration PROBE_EVERY = Duration.ofMillis(500);
   private static final Duration SILENCE = Duration.ofSeconds(2);
 
@@ -27,7 +27,7 @@ public final class Calls {
   private final Map<String, Probe> probes = new ConcurrentHashMap<>();
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
 
-  public Calls(Peers peers) {
+  public LongCalls(Peers peers) {
     this.peers = peers;
   }
 
