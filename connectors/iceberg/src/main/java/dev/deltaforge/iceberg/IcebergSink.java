@@ -161,7 +161,7 @@ final class IcebergSink implements Sink {
         new ChangeWriter(
             draft,
             table,
-            findsOldRows ? Contents.of(draft.current(), draft.io()).data() : List.of());
+            findsOldRows ? SnapshotFiles.of(draft.current(), draft.io()).data() : List.of());
     writers.add(writer);
     return writer;
   }

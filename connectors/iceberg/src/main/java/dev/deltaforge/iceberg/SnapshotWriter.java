@@ -114,7 +114,7 @@ final class SnapshotWriter {
 
   /** Returns the table's files, with this step's deletes noted in them. */
   private Set<LiveFile> earlierFiles() throws IOException {
-    Contents contents = Contents.of(draft.current(), draft.io());
+    SnapshotFiles contents = SnapshotFiles.of(draft.current(), draft.io());
     Map<String, DeleteFile> vectors = new HashMap<>();
     contents.deletes().forEach(it -> vectors.put(it.referencedDataFile(), it));
     Map<String, LiveFile> files = new HashMap<>();

@@ -64,7 +64,7 @@ record Sweeper(TableMetadata table, TableFolder folder) {
   private Set<String> usedNames() {
     Set<ManifestFile> manifests = new HashSet<>();
     table.snapshots().forEach(snapshot -> manifests.addAll(snapshot.allManifests(folder)));
-    Contents contents = Contents.read(manifests, table, folder);
+    SnapshotFiles contents = SnapshotFiles.read(manifests, table, folder);
     return Stream.of(
             table.snapshots().stream().map(Snapshot::manifestListLocation),
             table.snapshots().stream()

@@ -19,29 +19,29 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
 /** The files of a table's current snapshot. */
-record Contents(List<DataFile> data, List<DeleteFile> deletes) {
+record SnapshotFiles(List<DataFile> data, List<DeleteFile> deletes) {
   private static final int MOST_CACHED_FILES = 50_000;
 
   /** By manifest list, which never changes. Every writer of a step needs the same. */
-  private static final Cache<String, Contents> RECENT =
+  private static final Cache<String, SnapshotFiles> RECENT =
       Caffeine.newBuilder()
           .expireAfterWrite(Duration.ofMinutes(1))
           .maximumWeight(MOST_CACHED_FILES)
-          .weigher((String list, Contents it) -> 1 + it.data.size() + it.deletes.size())
+          .weigher((String list, SnapshotFiles it) -> 1 + it.data.size() + it.deletes.size())
           .build();
 
-  static Contents of(TableMetadata table, TableFolder folder) {
+  static SnapshotFiles of(TableMetadata table, TableFolder folder) {
     Snapshot snapshot = table.currentSnapshot();
     return snapshot == null
-        ? new Contents(List.of(), List.of())
+        ? new SnapshotFiles(List.of(), List.of())
         : RECENT.get(
             snapshot.manifestListLocation(),
             list -> read(snapshot.allManifests(folder), table, folder));
   }
 
-  static Contents read(
+  static SnapshotFiles read(
       Collection<ManifestFile> manifests, TableMetadata table, TableFolder folder) {
-    var contents = new Contents(new ArrayList<>(), new ArrayList<>());
+    var contents = new SnapshotFiles(new ArrayList<>(), new ArrayList<>());
     for (ManifestFile manifest : manifests) {
       if (!manifest.hasAddedFiles() && !manifest.hasExistingFiles()) {
         continue;
