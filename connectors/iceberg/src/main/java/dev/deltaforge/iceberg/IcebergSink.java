@@ -246,7 +246,7 @@ final class IcebergSink implements Sink {
         decision.parts().stream()
             .filter(part -> load(part.table()).filter(it -> decision.isDue(part, it)).isPresent())
             .toList();
-    List<Optional<Draft>> drafts = Threads.map(due, part -> draftOf(decision, part));
+    List<Optional<Draft>> drafts = ParallelMap.map(due, part -> draftOf(decision, part));
     for (int i = 0; i < due.size(); i++) {
       String name = due.get(i).table();
       drafts.get(i).ifPresent(draft -> publish(name, draft));

@@ -95,7 +95,7 @@ final class SnapshotWriter {
             .newRowDelta()
             .validateFromSnapshot(draft.current().currentSnapshot().snapshotId());
     for (List<RowFile> files :
-        Threads.map(groups, group -> Compaction.rewrite(group, draft, part.shape()))) {
+        ParallelMap.map(groups, group -> Compaction.rewrite(group, draft, part.shape()))) {
       files.forEach(file -> delta.addRows(file.describe(draft.io())));
     }
     Set<LiveFile> going = new HashSet<>(earlier);

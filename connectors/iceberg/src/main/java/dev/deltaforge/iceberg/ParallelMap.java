@@ -8,10 +8,10 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 
 /** Works on several items at once, off the pools that a server's requests use. */
-final class Threads {
+final class ParallelMap {
   private static final int MOST = 8;
 
-  private Threads() {}
+  private ParallelMap() {}
 
   /** Returns the results in order, or throws a failure, once no thread works any more. */
   static <T, R> List<R> map(List<T> items, Function<T, R> work) {
