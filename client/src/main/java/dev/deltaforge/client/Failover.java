@@ -113,15 +113,15 @@ final class Failover {
 
   /** Returns the response, which every server gives with this field. */
   JsonNode askFor(String field, Request request) {
-    return Answers.having(request, field, ask(request, JsonNode.class));
+    return ResponseCheck.having(request, field, ask(request, JsonNode.class));
   }
 
   <T> T ask(Request request, Class<T> type, int offset) {
     byte[] response = send(request, BodyHandlers.ofByteArray(), offset);
     try {
-      return Answers.checked(request, response, WIRE.mapper().readValue(response, type));
+      return ResponseCheck.checked(request, response, WIRE.mapper().readValue(response, type));
     } catch (IOException e) {
-      throw Answers.foreign(request, e);
+      throw ResponseCheck.foreign(request, e);
     }
   }
 
@@ -140,7 +140,7 @@ final class Failover {
     var headers = new AtomicReference<HttpHeaders>();
     BodyHandler<Long> saving =
         response -> {
-          if (!Answers.isStream(response)) {
+          if (!ResponseCheck.isStream(response)) {
             return BodySubscribers.replacing(null);
           }
           headers.set(response.headers());
@@ -150,7 +150,7 @@ final class Failover {
     try {
       Long checksum = send(request, saving, offset);
       if (checksum == null) {
-        throw Answers.foreign(request, null);
+        throw ResponseCheck.foreign(request, null);
       }
       checkSaved(file, checksum);
       return headers.get();
@@ -274,7 +274,7 @@ final class Failover {
             boolean isVerdict = error.isOurs() && !(mayHaveArrived && error.isOfTheToken());
             throw isVerdict || request.isRead()
                 ? error
-                : Answers.unknown(request, error.getMessage(), error);
+                : ResponseCheck.unknown(request, error.getMessage(), error);
           }
           noteFailure(request, error);
           mayHaveArrived = true;

@@ -163,7 +163,7 @@ final class Uploads {
                 .withHeader("DeltaForge-Batch", batch)
                 .withHeader(Headers.RESENDABLE, isResendable),
             file);
-    return Answers.having(request, "receipt", servers.ask(request, JsonNode.class, offset))
+    return ResponseCheck.having(request, "receipt", servers.ask(request, JsonNode.class, offset))
         .path("receipt")
         .asText();
   }

@@ -14,8 +14,8 @@ import java.net.http.HttpResponse.ResponseInfo;
  * Tells a server's answer from other JSON with status 200, such as a gateway's. Fields that are
  * missing read as 0 or false, so without this any object would pass for an acknowledgement.
  */
-final class Answers {
-  private Answers() {}
+final class ResponseCheck {
+  private ResponseCheck() {}
 
   /** Returns the answer that was read from {@code json}, unless no server would have given it. */
   static <T> T checked(Request request, byte[] json, T answer) {
