@@ -64,7 +64,7 @@ public final class DeclaredOrder {
       List<OrderEvent> events,
       NavigableMap<Integer, Order> orders,
       List<Part> parts,
-      Bases bases,
+      BasisRecords bases,
       List<BlobFile> liveBlobs,
       List<BlobFile> quarantinedBlobs)
       implements Serializable {
@@ -81,7 +81,7 @@ public final class DeclaredOrder {
             operations.orderEvents(),
             Collections.emptyNavigableMap(),
             List.of(),
-            Bases.NONE,
+            BasisRecords.NONE,
             List.of(),
             List.of());
       }
@@ -91,7 +91,7 @@ public final class DeclaredOrder {
           operations.orderEvents(),
           orders,
           pending.partsOfEarlierOrders(name),
-          Bases.of(store, name, pending.partsOfEarlierOrders(name)),
+          BasisRecords.of(store, name, pending.partsOfEarlierOrders(name)),
           state.blobFiles(SetNames.records(name)),
           state.blobFiles(SetNames.quarantined(name)));
     }
@@ -123,7 +123,7 @@ public final class DeclaredOrder {
           operations.orderEvents(),
           orders,
           parts,
-          Bases.of(store, name, parts),
+          BasisRecords.of(store, name, parts),
           state.blobFiles(SetNames.records(name)),
           state.blobFiles(SetNames.quarantined(name)));
     }

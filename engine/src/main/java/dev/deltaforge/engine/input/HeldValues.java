@@ -79,7 +79,7 @@ public record HeldValues(Store store, Input<?> input, SegmentReader reader) {
     RowWriter record = new RowWriter();
     for (int i = 0; i < parts.size() && values.size() < MOST_VALUES; i++) {
       Part part = parts.get(i);
-      Bases bases = Bases.of(store, input.name(), List.of(part));
+      BasisRecords bases = BasisRecords.of(store, input.name(), List.of(part));
       try (BodyReader bodies =
           new BodyReader(
               reader, part, InputLayout.of(input), schemas, bases.open(reader)::append)) {

@@ -31,7 +31,7 @@ public final class InputStores {
   private final Map<String, List<InputStore.Config>> configs = new HashMap<>();
 
   private final Map<String, DeclaredOrder.Config> orders = new HashMap<>();
-  private final Map<String, Bases> bases = new HashMap<>();
+  private final Map<String, BasisRecords> bases = new HashMap<>();
   private final Map<String, List<InputStore.Config>> configsForRepeats = new HashMap<>();
   private final boolean suspectsDamage;
 
@@ -95,9 +95,9 @@ public final class InputStores {
   }
 
   /** Returns what a task needs to read the bodies of the input's markers. */
-  public Bases basesFor(String input, int shard) {
+  public BasisRecords basesFor(String input, int shard) {
     return bases
-        .computeIfAbsent(input, name -> Bases.of(run.store(), name, pending.allParts(name)))
+        .computeIfAbsent(input, name -> BasisRecords.of(run.store(), name, pending.allParts(name)))
         .within(run.shards().first(shard), run.shards().last(shard));
   }
 

@@ -8,7 +8,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
-import dev.deltaforge.engine.input.Bases;
+import dev.deltaforge.engine.input.BasisRecords;
 import dev.deltaforge.engine.input.InputScan;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.state.SetNames;
@@ -60,7 +60,7 @@ public final class ReadableLines implements AutoCloseable {
   public void writeParts(List<Part> parts) {
     InputScan scan = InputScan.ofCurrent(store, State.EMPTY, job, input);
     try (SegmentReader files = new SegmentReader(store.storage())) {
-      Bases.Reader bases = Bases.of(store, input.name(), parts).open(files);
+      BasisRecords.Reader bases = BasisRecords.of(store, input.name(), parts).open(files);
       for (Part part : parts) {
         try (var bodies = BodyReader.withBases(files, part, input, store, bases::append)) {
           writePart(files.cursor(part.index()), bodies, scan.shape(), scan.open(files));

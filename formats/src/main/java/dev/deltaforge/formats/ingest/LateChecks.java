@@ -1,7 +1,7 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.engine.input.Bases;
+import dev.deltaforge.engine.input.BasisRecords;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.watch.CallTimer;
@@ -113,7 +113,7 @@ record LateChecks(Store store, Optional<CurrentJobs> jobs) {
                 part,
                 reader,
                 schemas,
-                Bases.of(store, input.name(), List.of(rebasing.of(input.name(), part))));
+                BasisRecords.of(store, input.name(), List.of(rebasing.of(input.name(), part))));
         if (problem.isPresent()) {
           return problem;
         }

@@ -9,7 +9,7 @@ import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.PartLayout;
-import dev.deltaforge.engine.input.Bases;
+import dev.deltaforge.engine.input.BasisRecords;
 import dev.deltaforge.engine.schema.BodyFormat.BodyDecoder;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.KeyScales;
@@ -95,7 +95,7 @@ public final class InputChecks<T extends Record> {
 
   /** Returns the first fault that a check finds with the lines of a part. */
   public Optional<String> problemWith(
-      Part part, SegmentReader reader, Schemas schemas, Bases bases) {
+      Part part, SegmentReader reader, Schemas schemas, BasisRecords bases) {
     SegmentCursor index = reader.cursor(part.index());
     Shape key = input.keyShape();
     Optional<String> problem = Optional.empty();

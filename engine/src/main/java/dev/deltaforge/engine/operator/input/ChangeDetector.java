@@ -7,7 +7,7 @@ import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.cost.MapWork.InputVolume;
-import dev.deltaforge.engine.input.Bases;
+import dev.deltaforge.engine.input.BasisRecords;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.QuarantineNote;
@@ -290,7 +290,7 @@ public record ChangeDetector(
     }
 
     /** Makes {@code record} the one that such a reference names. */
-    static void readBasis(GroupCursor change, int end, Bases.Reader bases, RowWriter record) {
+    static void readBasis(GroupCursor change, int end, BasisRecords.Reader bases, RowWriter record) {
       try {
         bases.read(change.row(), end, record);
       } catch (DamagedFileException e) {

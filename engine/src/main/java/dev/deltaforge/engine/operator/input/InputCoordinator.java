@@ -2,7 +2,7 @@ package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.cost.MapWork;
-import dev.deltaforge.engine.input.Bases;
+import dev.deltaforge.engine.input.BasisRecords;
 import dev.deltaforge.engine.input.DeclaredOrder;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.InputStore;
@@ -168,7 +168,7 @@ public final class InputCoordinator
         bulk.contains(input),
         storeFor(operator, input, shard, full),
         operator instanceof ChangeDetector ? stores.orderFor(input, shard) : null,
-        found.needsBases && operator.role().writes() ? stores.basesFor(input, shard) : Bases.NONE,
+        found.needsBases && operator.role().writes() ? stores.basesFor(input, shard) : BasisRecords.NONE,
         salt,
         operator instanceof Mapper ? resultKeys.get(input) : null,
         0,
@@ -316,7 +316,7 @@ public final class InputCoordinator
       boolean isBulk,
       InputStore.Config store,
       DeclaredOrder.Config order,
-      Bases bases,
+      BasisRecords bases,
       long salt,
       byte[] resultKey,
       int sampleEvery,

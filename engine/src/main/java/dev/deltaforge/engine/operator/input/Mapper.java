@@ -10,7 +10,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.cost.MapWork.InputVolume;
-import dev.deltaforge.engine.input.Bases;
+import dev.deltaforge.engine.input.BasisRecords;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.InputStore;
 import dev.deltaforge.engine.input.MapShare;
@@ -209,7 +209,7 @@ public record Mapper<T>(
 
     private final FailedRecords failed = new FailedRecords(input(), name(), key);
     private final InputStore kept;
-    private final Bases.Reader bases;
+    private final BasisRecords.Reader bases;
     private final ZSetCursor fingerprints;
     private final SetWriter fingerprintChanges;
     private final RowWriter oldRecord = new RowWriter();

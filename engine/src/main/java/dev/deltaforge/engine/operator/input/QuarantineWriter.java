@@ -3,7 +3,7 @@ package dev.deltaforge.engine.operator.input;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.InputLayout;
-import dev.deltaforge.engine.input.Bases;
+import dev.deltaforge.engine.input.BasisRecords;
 import dev.deltaforge.engine.input.QuarantineNote;
 import dev.deltaforge.engine.input.QuarantineStore;
 import dev.deltaforge.engine.operator.GroupCursor;
@@ -82,7 +82,7 @@ public record QuarantineWriter(InputLayout input, Shape key) implements Operator
       return;
     }
     QuarantineStore store = new QuarantineStore(context, input, InputConfig.of(context).store());
-    Bases.Reader bases = InputConfig.of(context).bases().open(context.reader());
+    BasisRecords.Reader bases = InputConfig.of(context).bases().open(context.reader());
     RowWriter row = new RowWriter();
     do {
       context.withKey(
@@ -97,7 +97,7 @@ public record QuarantineWriter(InputLayout input, Shape key) implements Operator
   private RowWriter read(
       GroupCursor change,
       QuarantineStore store,
-      Bases.Reader bases,
+      BasisRecords.Reader bases,
       OperatorContext context,
       RowWriter row) {
     row.truncate(0);

@@ -23,21 +23,21 @@ import java.util.List;
  * The records of one input in the versions that some markers name. Equal fingerprints mean equal
  * bytes, so a marker may take its body from whichever of them has its key and fingerprint.
  */
-public record Bases(String input, int partitions, List<Bases.Records> versions)
+public record BasisRecords(String input, int partitions, List<BasisRecords.Records> versions)
     implements Serializable {
-  public static final Bases NONE = new Bases("", 1, List.of());
+  public static final BasisRecords NONE = new BasisRecords("", 1, List.of());
 
   /** The files of the input's current records in one version. */
   public record Records(List<Segment> rows, List<BlobFile> blobs) implements Serializable {}
 
   /** Returns the bases of these parts, which last while the parts are pending. */
-  public static Bases of(Store store, String input, Collection<Part> parts) {
+  public static BasisRecords of(Store store, String input, Collection<Part> parts) {
     return ofVersions(store, input, Part.basesOf(parts).descendingSet());
   }
 
-  public static Bases ofVersions(Store store, String input, Collection<Long> numbers) {
+  public static BasisRecords ofVersions(Store store, String input, Collection<Long> numbers) {
     String set = SetNames.records(input);
-    return new Bases(
+    return new BasisRecords(
         input,
         store.partitions(),
         numbers.stream()
@@ -47,8 +47,8 @@ public record Bases(String input, int partitions, List<Bases.Records> versions)
   }
 
   /** Returns the share of the partitions from {@code first} to {@code last}. */
-  public Bases within(int first, int last) {
-    return new Bases(
+  public BasisRecords within(int first, int last) {
+    return new BasisRecords(
         input,
         partitions,
         versions.stream()
@@ -66,7 +66,7 @@ public record Bases(String input, int partitions, List<Bases.Records> versions)
 
   /** Finds the records of markers, best in the order of their routed keys. For one thread. */
   public static final class Reader {
-    private final Bases bases;
+    private final BasisRecords bases;
     private final SegmentReader files;
     private final Opened[] opened;
     private final RowWriter routed = new RowWriter();
@@ -74,7 +74,7 @@ public record Bases(String input, int partitions, List<Bases.Records> versions)
 
     private record Opened(ZSetCursor rows, BlobReader bodies) {}
 
-    private Reader(Bases bases, SegmentReader files) {
+    private Reader(BasisRecords bases, SegmentReader files) {
       this.bases = bases;
       this.files = files;
       opened = new Opened[bases.versions.size()];
