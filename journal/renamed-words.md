@@ -139,3 +139,13 @@
 | `Outlooks` (in `store`) | `UploadContexts` |
 | `Identities` (in `opensearch`) | `IndexIdentities` |
 | `Arrivals` (in `report`) | `LastBatchTimes` |
+| `Detours` (in `convert`) | `TransientResponses` |
+| `Utf8` (in `json`) | `Utf8Validator` |
+| `Markings` (in `marker`) | `MarkerContext` |
+| `Repeat` (in `reduce`) | `WeightMultiplier` |
+| `Attempt` (in `metadata`) | `BatchAttempt` |
+| `Calls` (in `peer`) | `LongCalls` |
+| `Contents` (in `iceberg`) | `SnapshotFiles` |
+| `Threads` (in `iceberg`) | `ParallelMap` |
+| `Answers` (in `client`) | `ResponseCheck` |
+| `Bases` (in `input`) | `BasisRecords` |

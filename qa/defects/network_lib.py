@@ -4,7 +4,6 @@ import http.client
 import json
 import os
 import subprocess
-import time
 
 from common import attempt, broken, df
 
@@ -36,14 +35,6 @@ def call(address, method, path, body=None, timeout=60):
         return None, repr(e)
     finally:
         connection.close()
-
-
-def until(seconds, condition):
-    end = time.time() + seconds
-    while time.time() < end:
-        if result := condition():
-            return result
-        time.sleep(0.2)
 
 
 def nft(rules):

@@ -3,7 +3,7 @@
 The third server is healthy. Nothing is published for minutes, against the 60 s that are promised. Needs root and nft."""
 from common import *
 import http.client, signal, time, urllib.parse
-from network_lib import call, daemons, nft, until, up
+from network_lib import call, daemons, nft, up
 
 import re
 
@@ -16,11 +16,11 @@ STORE, SERVERS = up("--workers", "3", "--every", "now", "--partitions", "4")
 def publish(name, servers):
     """Returns how long a batch took to be published, or None."""
     began = time.time()
-    until(60, lambda: call(servers[0], "PUT", f"/v1/inputs/crawl/batches/{name}", json.dumps(dict(url=f"http://site.com/{name}", html="text")), 10)[0] == 200) or broken("no batch is accepted")
+    until(lambda: call(servers[0], "PUT", f"/v1/inputs/crawl/batches/{name}", json.dumps(dict(url=f"http://site.com/{name}", html="text")), 10)[0] == 200, 60) or broken("no batch is accepted")
     def done():
         status, text = call(servers[0], "GET", "/v1/status", timeout=5)
         return status == 200 and json.loads(text)["input_version"] == json.loads(text)["accepted"]
-    return round(time.time() - began) if until(PATIENCE, done) else None
+    return round(time.time() - began) if until(done, PATIENCE) else None
 
 
 def leader():
@@ -45,7 +45,7 @@ before = listening()
 nft("table inet cut {\n set ports { type inet_service; }\n chain o { type filter hook output priority 0; tcp dport @ports drop; tcp sport @ports drop; }\n}\n")
 os.kill(old, signal.SIGSTOP)
 deployed = subprocess.Popen([SCRIPT, "deploy", STORE, "--pipeline", "Pages", "--jar", JOB], stdout=subprocess.DEVNULL)
-new = until(60, lambda: next((pid for pid, ports in listening().items() if ports - before[pid]), None)) or broken("no new leader")
+new = until(lambda: next((pid for pid, ports in listening().items() if ports - before[pid]), None), 60) or broken("no new leader")
 cut_at = time.time()
 while time.time() < cut_at + 4:
     if ports := listening()[new] - before[new]:

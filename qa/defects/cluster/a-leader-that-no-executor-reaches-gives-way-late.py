@@ -3,7 +3,7 @@
 Nothing is published for about 70 s, against the 60 s that are promised after one daemon's fault. The control freezes the leader altogether. Needs root and nft."""
 from common import *
 import http.client, signal, time, urllib.parse
-from network_lib import call, daemons, nft, until, up
+from network_lib import call, daemons, nft, up
 
 import re
 
@@ -14,11 +14,11 @@ STORE, SERVERS = up("--workers", "3", "--every", "now", "--partitions", "4")
 def publish(name, servers):
     """Returns how long a batch took to be published, or None."""
     began = time.time()
-    until(60, lambda: call(servers[0], "PUT", f"/v1/inputs/crawl/batches/{name}", json.dumps(dict(url=f"http://site.com/{name}", html="text")), 10)[0] == 200) or broken("no batch is accepted")
+    until(lambda: call(servers[0], "PUT", f"/v1/inputs/crawl/batches/{name}", json.dumps(dict(url=f"http://site.com/{name}", html="text")), 10)[0] == 200, 60) or broken("no batch is accepted")
     def done():
         status, text = call(servers[0], "GET", "/v1/status", timeout=5)
         return status == 200 and json.loads(text)["input_version"] == json.loads(text)["accepted"]
-    return round(time.time() - began) if until(PATIENCE, done) else None
+    return round(time.time() - began) if until(done, PATIENCE) else None
 
 
 def leader():

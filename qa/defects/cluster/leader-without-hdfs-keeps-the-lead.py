@@ -4,7 +4,7 @@ but the leader stays the leader, and no version comes: it steps down only after 
 The control cuts the same server from ZooKeeper as well. Needs root and nftables; about 4 minutes. $PATIENCE is how long to wait, in seconds."""
 from common import *
 import http.client, signal, time, urllib.parse
-from network_lib import call, daemons, nft, until, up
+from network_lib import call, daemons, nft, up
 
 
 def trial(n, roles):
@@ -14,7 +14,7 @@ def trial(n, roles):
     df("cluster", "up", "c", "--wait", "240", group=4201)
     for name in ("server-2", "server-3"):
         os.kill(daemons()[name]["pid"], signal.SIGKILL)
-    if not until(60, lambda: '"leader":true' in call(SERVERS[0], "GET", "/healthz")[1].replace(" ", "")):
+    if not until(lambda: '"leader":true' in call(SERVERS[0], "GET", "/healthz")[1].replace(" ", ""), 60):
         broken("server-1 does not lead")
     df("cluster", "up", "c", "--wait", "240")
     df("run", "http://" + SERVERS[0])
@@ -24,7 +24,7 @@ def trial(n, roles):
     status, text = call(SERVERS[1], "PUT", f"/v1/inputs/crawl/batches/b{n}", json.dumps(dict(url=f"http://site{n}.com/", html="text")))
     if status != 200:
         broken("the batch", text)
-    published = until(PATIENCE, lambda: json.loads(call(SERVERS[1], "GET", "/v1/status")[1]).get("input_version", 0) >= n)
+    published = until(lambda: json.loads(call(SERVERS[1], "GET", "/v1/status")[1]).get("input_version", 0) >= n, PATIENCE)
     took = time.time() - began if published else None
     print(f"leader cut from {' and '.join(roles)}: {f'published after {took:.0f} s' if took else f'not published after {PATIENCE} s'};",
           "server-1 says", call(SERVERS[0], "GET", "/healthz")[1].strip(), flush=True)

@@ -5,7 +5,7 @@ them with the first attempt's digest and refuses, and a refusal of the audit end
 The controls are the same job without the kill, and the same kill with the words sorted. Spark's own shuffle is used, as on a team's own Spark. About 3 minutes."""
 from common import *
 import http.client, signal, time, urllib.parse
-from network_lib import call, until, up
+from network_lib import call, up
 
 import random
 
@@ -41,9 +41,9 @@ def deploy(n, sorted, kill):
     marker = os.path.abspath(f"marker{n}")
     df("deploy", STORE, "--jar", jar, "--param", f"n={n}", "--param", f"sorted={sorted}", "--param", f"marker={marker}")
     if kill:
-        os.kill(int(until(120, lambda: os.path.exists(marker) and open(marker).read()) or broken("the build did not begin")), signal.SIGKILL)
+        os.kill(int(until(lambda: os.path.exists(marker) and open(marker).read(), 120) or broken("the build did not begin")), signal.SIGKILL)
     newest = lambda: json.loads(call(SERVERS[0], "GET", "/v1/deployments")[1])["deployments"][0]
-    until(200, lambda: newest()["state"] != "building")
+    until(lambda: newest()["state"] != "building", 200)
     print(f"sorted={sorted} kill={kill}: {newest()['state']} {json.dumps(newest().get('failure'))[:500]}", flush=True)
     df("cluster", "up", "c")
     return newest()

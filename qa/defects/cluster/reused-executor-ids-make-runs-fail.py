@@ -5,7 +5,7 @@ Runs then stall and fail, long after all faults have ended. The control has the 
 shuffle, as any stage that sends over 16 MiB does. About 3 minutes."""
 from common import *
 import http.client, signal, time, urllib.parse
-from network_lib import call, daemons, until, up
+from network_lib import call, daemons, up
 
 import threading
 
@@ -15,7 +15,10 @@ def executors():
     found = {}
     for daemon in daemons().values():
         if daemon["role"] == "executor":
-            words = open(f"/proc/{daemon['pid']}/cmdline").read().split("\0")
+            try:
+                words = open(f"/proc/{daemon['pid']}/cmdline").read().split("\0")
+            except FileNotFoundError:  # It has ended since it was listed.
+                continue
             found[int(words[words.index("--executor-id") + 1])] = daemon["pid"]
     return found
 
@@ -25,7 +28,7 @@ def trial(together):
     before = executors()
     victims = [before[id] for id in sorted(before)]
     master = next(d["pid"] for d in daemons().values() if d["role"] == "master" and d["state"] == "alive")
-    replaced = lambda: until(90, lambda: len(set(executors().values()) - set(victims)) == 3) or broken("no new executors")
+    replaced = lambda: until(lambda: len(set(executors().values()) - set(victims)) == 3, 90) or broken("no new executors")
     for pid in [master] * together + victims:
         os.kill(pid, signal.SIGKILL)
     if not together:

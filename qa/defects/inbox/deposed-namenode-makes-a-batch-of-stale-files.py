@@ -5,7 +5,7 @@ is active. So `submit` leaves out the files that were written since the failover
 name that is used again, which by the code can go the same way, but has held so far. The controls are the same steps with that NameNode killed. Needs root and nftables; about 4 minutes."""
 from common import *
 import http.client, signal, time, urllib.parse
-from network_lib import call, daemons, nft, until, up
+from network_lib import call, daemons, nft, up
 
 
 def restart(names, group):
@@ -48,7 +48,7 @@ def trial(n, cut, case):
         restart(["namenode-1", "failover-1"], 4201)
     restart(["namenode-2", "failover-2"], 4202)
     D = daemons()
-    if not until(30, lambda: is_active("namenode-1")):
+    if not until(lambda: is_active("namenode-1"), 30):
         broken("namenode-1 is not active")
     # Each new client picks its first NameNode at random, so a batch has several folders or files.
     prices = lambda k, first, cents: [dict(id=1000 * n + 100 * k + i, cents=cents) for i in range(first, first + 10)]
@@ -63,7 +63,7 @@ def trial(n, cut, case):
               meta skgid 4202 tcp dport {{ {ports(("namenode-1", "service"), ("failover-1", "rpc"))} }} drop; }}\n}}\n""")
     else:
         os.kill(D["namenode-1"]["pid"], signal.SIGKILL)
-    if not until(60, lambda: is_active("namenode-2")):
+    if not until(lambda: is_active("namenode-2"), 60):
         broken("no failover")
     print(f"{case}, namenode-1 {'cut off' if cut else 'killed'}: namenode-2 is active after {time.time() - began:.1f} s", flush=True)
     if case == "folder":

@@ -4,7 +4,7 @@ Under XOR-2-1 (or RS-3-2 written while a DataNode is down) the acknowledged batc
 The control is the same file, replicated, and the loss of two of its disks. About 3 minutes."""
 from common import *
 import http.client, signal, time, urllib.parse
-from network_lib import call, daemons, until, up
+from network_lib import call, daemons, up
 
 
 def hdfs(method, path, body=None):
@@ -50,7 +50,7 @@ STORE, SERVERS = up("--workers", "1", "--every", "off", "--partitions", "2")
 if trial(1, None):
     broken("the control failed")
 time.sleep(8)
-if not until(120, lambda: json.loads(df("cluster", "status", "c", "--json"))["blocks_short_of_replicas"] == 0):
+if not until(lambda: json.loads(df("cluster", "status", "c", "--json"))["blocks_short_of_replicas"] == 0, 120):
     broken("HDFS did not recover")
 failure = trial(2, "XOR-2-1-1024k")
 verdict(failure, f"an acknowledged batch is lost with two disks: {failure[:300]}" if failure else "the batch was published")

@@ -33,11 +33,6 @@ public final class DamagedFileException extends DeltaForgeException {
     return mayReturn;
   }
 
-  /** Repeats a finding that was written down, given its whole message. */
-  public static DamagedFileException of(String path, String message) {
-    return new DamagedFileException(path, message, null, false);
-  }
-
   /** Returns the file's path within the store. */
   public String path() {
     return path;

@@ -91,16 +91,6 @@ public record Run(
         base, pending, destination, new Launch(requested, parallelism, requested.isOpen(), 0));
   }
 
-  /** Makes only the stages of a small run that compare keys. They write no file. */
-  public void compareKeys(
-      State base, PendingInput pending, ModeChoice choice, Destination destination) {
-    long bytes = Parallelism.forecastBytes(pending, base, runner.thresholds());
-    Shards shards = Parallelism.first(runner, partitions(), choice, bytes).shards();
-    try (var stages = open(Plan.of(job.graph()), shards, base, pending, destination, false)) {
-      stages.findChangedKeys();
-    }
-  }
-
   /** How a run starts, or starts again. The last two fields are those of {@link FanOutGuard}. */
   private record Launch(
       ModeChoice choice, Parallelism parallelism, boolean mayTurnFull, long foundBytes) {}

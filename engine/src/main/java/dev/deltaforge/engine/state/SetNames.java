@@ -127,10 +127,6 @@ public final class SetNames {
       return ANSWERS + map + "-" + version;
     }
 
-    public static String versionOf(String answers) {
-      return answers.substring(answers.lastIndexOf('-') + 1);
-    }
-
     /** The keys of those answers that were found unused, and have not been used since. */
     public static String unused(String answers) {
       return answers + UNUSED;

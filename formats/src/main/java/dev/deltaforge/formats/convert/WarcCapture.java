@@ -157,7 +157,8 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
   }
 
   /**
-   * Returns whether it is one of the {@link TransientResponses}, after which a crawler often gets the page.
+   * Returns whether it is one of the {@link TransientResponses}, after which a crawler often gets
+   * the page.
    */
   boolean isDetour() {
     return kind == Kind.FAILED && !head.equals(Head.NONE);

@@ -12,8 +12,8 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.FileKeys.FileKey;
 import dev.deltaforge.formats.ingest.FileKeys.KeyedStream;
 import dev.deltaforge.formats.ingest.InboxClaim.Asker;
-import dev.deltaforge.formats.marker.Marking;
 import dev.deltaforge.formats.marker.MarkerContext;
+import dev.deltaforge.formats.marker.Marking;
 import dev.deltaforge.formats.parse.HelperThreads;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser;
@@ -110,7 +110,8 @@ public final class Ingest implements AutoCloseable {
     this.store = store;
     ingestions = new Ingestions(store, job, knownJob, outgoingJob, formerInputs);
     orderKinds = new OrderKinds(store);
-    markings = new MarkerContext(store, input -> knownJob.get().input(Optional.of(input)).keyShape());
+    markings =
+        new MarkerContext(store, input -> knownJob.get().input(Optional.of(input)).keyShape());
     helperThreads = new HelperThreads(threads);
     buffers = new BufferPool(Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD), WAIT_FOR_MEMORY);
     admission = new UploadAdmission(heap / 5, WAIT_FOR_TURN);

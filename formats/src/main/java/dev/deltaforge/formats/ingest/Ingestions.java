@@ -90,7 +90,8 @@ final class Ingestions {
   }
 
   /** Begins on one input of a batch, whose id may have an {@code earlier} receipt. */
-  private BatchIngestion beginShare(Submission share, Optional<Receipt> earlier, BatchAttempt attempt) {
+  private BatchIngestion beginShare(
+      Submission share, Optional<Receipt> earlier, BatchAttempt attempt) {
     // Its producer could leave the input out then, whichever inputs the job has now.
     Submission named =
         earlier
@@ -123,7 +124,8 @@ final class Ingestions {
     return e.code().blame() == ErrorCode.Blame.CALLER || e.code() == ErrorCode.DAMAGED_FILE;
   }
 
-  private BatchIngestion begin(Submission submission, Optional<Receipt> earlier, BatchAttempt attempt) {
+  private BatchIngestion begin(
+      Submission submission, Optional<Receipt> earlier, BatchAttempt attempt) {
     if (!hasBatches
         && attempt.outlook().map(UploadContext::accepted).orElseGet(store::peekAccepted) > 0) {
       hasBatches = true;

@@ -1,6 +1,5 @@
 package dev.deltaforge.lifecycle.deploy;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
@@ -10,7 +9,6 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -90,9 +88,5 @@ final class UnlabelledMaps {
         .filter(
             key -> key.matches(Pattern.quote(name) + VERSION) && adopted.get(key).equals(version))
         .findAny();
-  }
-
-  static String hash(String text) {
-    return HexFormat.of().toHexDigits(Hashing.xxh3_64().hashCharsToLong(text));
   }
 }

@@ -217,11 +217,6 @@ public final class AutoQuarantine {
     return receipt.content().startsWith(Batch.AUTOMATIC_QUARANTINE);
   }
 
-  /** Returns whether this job's run had an automatic quarantine accepted. */
-  public static boolean isOfJob(Receipt receipt, String identity) {
-    return receipt.content().endsWith(" " + identity);
-  }
-
   /** Returns what a batch of the log is to any run but the one that had it accepted. */
   public static Batch seenByOthers(Batch batch) {
     return isAutomatic(batch)

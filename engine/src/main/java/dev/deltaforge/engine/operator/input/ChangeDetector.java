@@ -290,7 +290,8 @@ public record ChangeDetector(
     }
 
     /** Makes {@code record} the one that such a reference names. */
-    static void readBasis(GroupCursor change, int end, BasisRecords.Reader bases, RowWriter record) {
+    static void readBasis(
+        GroupCursor change, int end, BasisRecords.Reader bases, RowWriter record) {
       try {
         bases.read(change.row(), end, record);
       } catch (DamagedFileException e) {

@@ -168,7 +168,9 @@ public final class InputCoordinator
         bulk.contains(input),
         storeFor(operator, input, shard, full),
         operator instanceof ChangeDetector ? stores.orderFor(input, shard) : null,
-        found.needsBases && operator.role().writes() ? stores.basesFor(input, shard) : BasisRecords.NONE,
+        found.needsBases && operator.role().writes()
+            ? stores.basesFor(input, shard)
+            : BasisRecords.NONE,
         salt,
         operator instanceof Mapper ? resultKeys.get(input) : null,
         0,

@@ -52,7 +52,8 @@ public final class BatchAttempt {
   }
 
   /** Does the work. If that refuses the request, the refusal is durable before it is thrown. */
-  public static <T> T make(BatchLog log, String id, RequestKeys keys, Function<BatchAttempt, T> work) {
+  public static <T> T make(
+      BatchLog log, String id, RequestKeys keys, Function<BatchAttempt, T> work) {
     return make(new BatchAttempt(id, keys, log.peekReceipt(id), null, 0), log::refuse, work);
   }
 
@@ -64,11 +65,15 @@ public final class BatchAttempt {
       Function<Refusal, Optional<Receipt>> refuse,
       Function<BatchAttempt, T> work) {
     return make(
-        new BatchAttempt(id, keys, Optional.ofNullable(outlook.earlier()), outlook, 0), refuse, work);
+        new BatchAttempt(id, keys, Optional.ofNullable(outlook.earlier()), outlook, 0),
+        refuse,
+        work);
   }
 
   private static <T> T make(
-      BatchAttempt attempt, Function<Refusal, Optional<Receipt>> refuse, Function<BatchAttempt, T> work) {
+      BatchAttempt attempt,
+      Function<Refusal, Optional<Receipt>> refuse,
+      Function<BatchAttempt, T> work) {
     try {
       return work.apply(attempt);
     } catch (DeltaForgeException e) {

@@ -108,7 +108,8 @@ public final class BatchLog implements AutoCloseable {
    * Gives the batch its place, unless its id has one, and returns that id's receipt. If this
    * throws, the batch may have been accepted, or may yet be.
    */
-  public Receipt accept(String upload, Batch batch, Precondition precondition, BatchAttempt attempt) {
+  public Receipt accept(
+      String upload, Batch batch, Precondition precondition, BatchAttempt attempt) {
     Set<String> adopted = uploadsOf(batch);
     adopted.remove(upload);
     adopted.removeIf(PackName::isPack);
@@ -152,7 +153,8 @@ public final class BatchLog implements AutoCloseable {
    * As {@link #accept}, for a batch without files that must get a number of at most {@code
    * lastPlace}. If this returns nothing, the batch was refused and may be offered again.
    */
-  public Optional<Receipt> acceptBy(long lastPlace, String upload, Batch batch, BatchAttempt attempt) {
+  public Optional<Receipt> acceptBy(
+      long lastPlace, String upload, Batch batch, BatchAttempt attempt) {
     Place place = (logged, sameEntry) -> logged + sameEntry.size() < lastPlace;
     return committer.offer(new BatchProposal(batch, upload, Set.of(), place, attempt));
   }
