@@ -16,6 +16,7 @@ import dev.deltaforge.benchmarks.compare.ReadsCommand;
 import dev.deltaforge.benchmarks.compare.RefreshesCommand;
 import dev.deltaforge.benchmarks.compare.S3Command;
 import dev.deltaforge.benchmarks.growth.GrowthCommand;
+import dev.deltaforge.benchmarks.loops.LoopsCommand;
 import dev.deltaforge.benchmarks.tpch.TpchCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.ParseResult;
@@ -34,6 +35,7 @@ public final class Main {
             .addSubcommand(new GrowthCommand())
             .addSubcommand(new ChurnCommand())
             .addSubcommand(new AutoCommand())
+            .addSubcommand(new LoopsCommand())
             .addSubcommand(new ReadsCommand())
             .addSubcommand(new BatchRateCommand())
             .addSubcommand(new RecrawlCommand())
