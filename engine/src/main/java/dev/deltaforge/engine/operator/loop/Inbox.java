@@ -35,9 +35,10 @@ interface Inbox<R> {
 
   /** Returns a maker of empty ones, for one thread. */
   static <R> Supplier<Inbox<R>> maker(Reducer<?, R> reducer) {
-    return reducer instanceof Reducer.Invertible<?, ?, R> sum
-        ? Summed.maker(sum)
-        : () -> new Sorted<>((Reducer.Ordered<?, ?, R>) reducer);
+    if (reducer instanceof Reducer.Invertible<?, ?, R> sum) {
+      return SummedLongs.makerIfFit(sum).orElseGet(() -> Summed.maker(sum));
+    }
+    return () -> new Sorted<>((Reducer.Ordered<?, ?, R>) reducer);
   }
 
   /** Appends the entry of one message. */

@@ -49,6 +49,10 @@ final class RoundPass<K, B, V, E, M, R> {
   private boolean isHandedOn;
   private int due;
 
+  // Of the current edge. The inbox is null until it has a message.
+  private Inbox<R> alongEdge;
+  private int addressEnd;
+
   /** A key's values in the round before and in this one. */
   private static final class Step {
     final byte[] from;
@@ -179,6 +183,7 @@ final class RoundPass<K, B, V, E, M, R> {
       while (changes.next()) {
         send(after.to, changes, changes.weight());
         send(after.from, changes, -changes.weight());
+        endEdge();
       }
       return;
     }
@@ -190,6 +195,7 @@ final class RoundPass<K, B, V, E, M, R> {
       send(after.to, edges.row(), now);
       send(before.from, edges.row(), isSameStart ? old - now : old);
       send(after.from, edges.row(), isSameStart ? 0 : -now);
+      endEdge();
     }
   }
 
@@ -198,13 +204,27 @@ final class RoundPass<K, B, V, E, M, R> {
       return;
     }
     E edge = loop.edgeRows().read(fieldsOf(along));
-    K target = Objects.requireNonNull(loop.target().apply(edge), OperatorFailures.NULL_RESULT);
-    loop.keys().write(OperatorContext.begin(message), target);
-    context.route(message, message.length());
-    LoopRow.MESSAGE.write(message);
-    Inbox.write(loop.gather(), loop.message().apply(values.decode(value), edge), message);
-    context.send(round.next(), message, weight);
-    lastRoundWithWork = Math.max(lastRoundWithWork, round.number() + 1);
+    if (alongEdge == null) {
+      K target = Objects.requireNonNull(loop.target().apply(edge), OperatorFailures.NULL_RESULT);
+      loop.keys().write(OperatorContext.begin(message), target);
+      context.route(message, message.length());
+      LoopRow.MESSAGE.write(message);
+      addressEnd = message.length();
+      alongEdge = values.newInbox();
+    }
+    M sent = loop.message().apply(values.decode(value), edge);
+    Inbox.write(loop.gather(), sent, message.truncate(addressEnd));
+    alongEdge.add(message.bytes(), addressEnd, message.length(), weight);
+  }
+
+  /** An edge has up to four messages. A sum makes one row of them, and none if they cancel. */
+  private void endEdge() {
+    for (byte[] entry : alongEdge == null ? List.<byte[]>of() : alongEdge.entries()) {
+      message.truncate(addressEnd).writeBytes(entry, 0, entry.length);
+      context.send(round.next(), message, 1);
+      lastRoundWithWork = Math.max(lastRoundWithWork, round.number() + 1);
+    }
+    alongEdge = null;
   }
 
   private Inbox<R> take(LoopRow kind) {
