@@ -54,6 +54,8 @@
 - [A join's delta rule that skips pairs which never exist](join-delta-rule.md)
 - [Semi and anti joins](semi-joins.md)
 - [Loops, and saved steps](loops.md)
+- [Whole fetches, and building on `webindex`](whole-fetches.md)
+- [Previewing a deployment, and a row's history](previews.md)
 - [Top-k from a short head, with a tail for big groups only](top-k.md)
 - [Taking back what a record mapped to](retraction.md)
 - [The switch](switch.md)
