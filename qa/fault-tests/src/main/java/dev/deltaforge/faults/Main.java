@@ -65,7 +65,7 @@ public final class Main {
               description = "Also roll back, quarantine, cancel and send a poison page.")
           boolean repairs,
       @Option(names = "--only", paramLabel = "REGEX", defaultValue = "") Pattern only,
-      @Option(names = "--pages", paramLabel = "small|mixed|noisy", defaultValue = "small")
+      @Option(names = "--pages", paramLabel = "small|mixed|noisy|looped", defaultValue = "small")
           Pages pages,
       @Option(
               names = "--admin-tasks",

@@ -5,6 +5,7 @@ import dev.deltaforge.faults.check.Report;
 import dev.deltaforge.faults.history.Clock;
 import dev.deltaforge.faults.load.Pages;
 import dev.deltaforge.faults.oracle.Poison;
+import dev.deltaforge.faults.oracle.Tables;
 import dev.deltaforge.faults.product.Cli;
 import dev.deltaforge.faults.product.Cluster;
 import dev.deltaforge.faults.product.Daemon;
@@ -128,11 +129,13 @@ public record LongRun(
       deployment.quarantineAbove(Poison.BUDGET);
     }
     deployment.start(Map.of());
-    if (!pages.options().isEmpty()) {
+    if (pages == Pages.LOOPED) {
+      Tables.expectLoops();
+    }
+    if (pages.needsDeployment()) {
       StoreAccess store = deployment.access();
-      List<Object> words =
-          new ArrayList<>(List.of("deploy", store.location(), "--pipeline=webindex"));
-      words.addAll(pages.options());
+      List<Object> words = new ArrayList<>(List.of("deploy", store.location()));
+      words.addAll(pages.options(cli.home(), folder, List.of()));
       store.cli().json(words.toArray());
     }
     Campaign campaign = new Campaign(deployment, seed, pages, folder.resolve("history.jsonl"));

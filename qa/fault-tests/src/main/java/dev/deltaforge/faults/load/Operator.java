@@ -83,9 +83,8 @@ final class Operator {
 
   void beginDeployment() {
     Variant next = new Variant(++deployments);
-    List<Object> words = new ArrayList<>(List.of("deploy", store, "--pipeline=webindex"));
-    words.addAll(pages.options());
-    next.jars(cli.home(), scratch).forEach(jar -> words.add("--jar=" + jar));
+    List<Object> words = new ArrayList<>(List.of("deploy", store));
+    words.addAll(pages.options(cli.home(), scratch, next.jars(cli.home(), scratch)));
     // A command that fails may have taken effect all the same.
     awaited = null;
     command(words);

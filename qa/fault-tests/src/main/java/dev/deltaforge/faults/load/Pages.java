@@ -1,5 +1,8 @@
 package dev.deltaforge.faults.load;
 
+import dev.deltaforge.faults.product.Folders;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The sizes of the pages that a load writes. */
@@ -18,10 +21,32 @@ public enum Pages {
    * Small ones with a new token at each fetch, which the job is told to ignore. The checker accepts
    * any such token in the kept input.
    */
-  NOISY;
+  NOISY,
 
-  /** Returns the options with which the job is deployed. */
-  public List<String> options() {
-    return this == NOISY ? List.of("--param=noise=ignore") : List.of();
+  /** Small ones, for a job that saves them once parsed, and has a fifth table from two loops. */
+  LOOPED;
+
+  /** Returns whether the job is other than a new store's. */
+  public boolean needsDeployment() {
+    return this == NOISY || this == LOOPED;
+  }
+
+  /**
+   * Returns the options with which the job is deployed.
+   *
+   * @param jars those of a variant of {@code webindex}, or none for the distribution's own
+   */
+  public List<String> options(Path home, Path scratch, List<Path> jars) {
+    List<String> options = new ArrayList<>();
+    List<Path> all = new ArrayList<>(jars);
+    options.add("--pipeline=" + (this == LOOPED ? LoopedJob.CLASS : "webindex"));
+    if (this == NOISY) {
+      options.add("--param=noise=ignore");
+    } else if (this == LOOPED) {
+      all.addAll(jars.isEmpty() ? Folders.files(home.resolve("lib/jobs")) : List.of());
+      all.add(LoopedJob.jarIn(scratch, home));
+    }
+    all.forEach(jar -> options.add("--jar=" + jar));
+    return options;
   }
 }

@@ -102,12 +102,18 @@ public final class Crawl {
 
   /** Returns the tables of a variant of the job, which lists so many top terms. */
   public Tables index(int topTerms) {
-    return WebIndex.of(
-        pages.values().stream()
-            .filter(stored -> !stored.quarantined() && stored.page() != null)
-            .map(Stored::page)
-            .toList(),
-        topTerms);
+    Map<String, Page> live = new HashMap<>();
+    pages.forEach(
+        (url, stored) -> {
+          if (!stored.quarantined() && stored.page() != null) {
+            live.put(url, stored.page());
+          }
+        });
+    Tables tables = WebIndex.of(live.values(), topTerms);
+    if (Tables.NAMES.contains(Tables.REACH)) {
+      Reach.addTo(tables, live);
+    }
+    return tables;
   }
 
   private static void apply(String line, Map<String, Stored> pages) {
