@@ -23,6 +23,7 @@
     <module>cluster/worker</module>
     <module>formats</module>
     <module>lifecycle</module>
+    <module>sql</module>
     <module>client</module>
     <module>connectors/core</module>
     <module>connectors/kafka</module>

@@ -23,6 +23,7 @@
     <module>opt-opensearch</module>
     <module>opt-iceberg</module>
     <module>opt-delta</module>
+    <module>sql</module>
     <module>spark</module>
     <module>kubernetes</module>
     <module>shaded</module>

@@ -38,7 +38,7 @@
               <path>
                 <from>../target/deltaforge</from>
                 <into>/opt/deltaforge</into>
-                <includes>deltaforge,LICENSE,lib/core/*,lib/jobs/*,lib/spark/*,lib/kubernetes/*,lib/opt-*/*</includes>
+                <includes>deltaforge,LICENSE,lib/core/*,lib/jobs/*,lib/sql/*,lib/spark/*,lib/kubernetes/*,lib/opt-*/*</includes>
               </path>
             </paths>
             <permissions>

@@ -83,6 +83,7 @@ class ArchitectureTest {
           entry(
               "connect-delta",
               List.of("api", "errors", "zset", "store", "protocol", "formats", "connect")),
+          entry("sql", List.of("api", "errors", "lifecycle")),
           entry("client", List.of("errors", "protocol")),
           entry(
               "server",

@@ -125,6 +125,28 @@ final class JobDefinition {
       checks.add(check);
     }
 
+    /** A module is rebuilt with those that it includes, so it may read only their tables. */
+    Graph.Table<?> table(String wanted) {
+      Set<String> reached = new HashSet<>(included.keySet());
+      for (int i = modules.all().size() - 1; i >= 0; i--) {
+        if (reached.contains(modules.all().get(i).name())) {
+          reached.addAll(modules.all().get(i).includes());
+        }
+      }
+      for (Graph.Table<?> table : tables) {
+        Modules.Origin origin = modules.originOf(table);
+        if (table.name().equals(wanted)
+            && (origin == null
+                ? ends.stream().anyMatch(it -> it == table)
+                : reached.contains(origin.module()))) {
+          return table;
+        }
+      }
+      throw new IllegalArgumentException(
+          "Neither %s nor a module that it includes has published a table '%s' yet."
+              .formatted(name, wanted));
+    }
+
     Object include(String module) {
       if (!included.containsKey(module)) {
         if (!unfinished.contains(name)) {

@@ -1,6 +1,8 @@
 package dev.deltaforge.api;
 
+import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.codec.Unit;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.JobFiles;
 import dev.deltaforge.api.graph.ModuleHost;
@@ -105,6 +107,23 @@ public final class Pipeline {
     checkFields("input '" + input.name() + "'", "", input.shape(), false);
     scope.add(input);
     return new Node.Source<>(input);
+  }
+
+  /**
+   * Returns one row, which every version has. Map it to constants, or left-join it to a global
+   * aggregate to get a row even of no rows.
+   */
+  public Rows<Unit> oneRow(String name) {
+    return new Rows<>(new Node.OneRow(name), Unit.class);
+  }
+
+  /**
+   * Returns the rows of a table that this module, or one that it includes, has published.
+   *
+   * @param type has some of the table's fields, with their names and types and in their order
+   */
+  public <T extends Record> Rows<T> table(String name, Class<T> type) {
+    return new Rows<>(SomeFields.of(scope.table(name), Codec.of(type)), type);
   }
 
   private static void checkOrder(Input<?> input, String field) {

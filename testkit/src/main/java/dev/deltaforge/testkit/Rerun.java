@@ -5,6 +5,7 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Scales;
+import dev.deltaforge.api.codec.Unit;
 import dev.deltaforge.api.costly.ValueKey;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
@@ -118,6 +119,8 @@ final class Rerun {
       return inputs.get(source.input().name()).stream()
           .map(it -> seenOf(source.input(), it))
           .toList();
+    } else if (node instanceof Node.OneRow) {
+      return List.of(new Unit());
     } else if (node instanceof Node.Costly<?, ?, ?> costly) {
       return costly(costly);
     } else if (node instanceof Node.Reduce<?, ?, ?> reduce) {

@@ -2,6 +2,7 @@ package dev.deltaforge.api.graph;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.codec.Unit;
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.costly.ValueKey;
 import dev.deltaforge.api.input.Input;
@@ -30,6 +31,14 @@ public sealed interface Node<T> {
       return input.name();
     }
 
+    @Override
+    public List<? extends Node<?>> sources() {
+      return List.of();
+    }
+  }
+
+  /** One row without fields, whatever the inputs hold. */
+  record OneRow(String name) implements Node<Unit> {
     @Override
     public List<? extends Node<?>> sources() {
       return List.of();

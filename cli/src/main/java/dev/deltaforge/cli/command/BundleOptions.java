@@ -2,6 +2,7 @@ package dev.deltaforge.cli.command;
 
 import dev.deltaforge.engine.job.Declarations;
 import dev.deltaforge.lifecycle.deploy.JobSpec;
+import dev.deltaforge.lifecycle.deploy.SqlJobs;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.ZoneId;
@@ -27,6 +28,13 @@ public final class BundleOptions {
       description =
           "The jars of your own job and its libraries, or a folder of them. May be repeated.")
   List<Path> jars = new ArrayList<>();
+
+  @Option(
+      names = "--sql",
+      paramLabel = "FILE",
+      description =
+          "Make the job of these CREATE TABLE and CREATE MATERIALIZED VIEW statements. With --pipeline too, views may read that job's tables.")
+  Path sql;
 
   @Option(
       names = "--param",
@@ -87,6 +95,15 @@ public final class BundleOptions {
       description = "The job's locale, such as en-US. Default: the live job's, or this machine's.")
   Locale locale;
 
+  public Optional<Path> sql() {
+    return Optional.ofNullable(sql);
+  }
+
+  /** Returns the bundle, with the SQL compiled if there is any. */
+  public JobSpec compiled(Optional<String> pipeline) {
+    return sql == null ? spec() : SqlJobs.compile(sql, pipeline, spec());
+  }
+
   public JobSpec spec() {
     return new JobSpec(
         jars,
@@ -100,6 +117,7 @@ public final class BundleOptions {
   /** Returns the arguments that declare all but the jars, parameters and files. */
   public List<String> otherArguments() {
     List<String> words = new ArrayList<>();
+    sql().ifPresent(it -> words.add("--sql=" + it.toAbsolutePath()));
     variables.forEach((name, value) -> words.add("--env=" + name + "=" + value));
     properties.forEach((name, value) -> words.add("--property=" + name + "=" + value));
     secrets.forEach(name -> words.add("--secret=" + name));

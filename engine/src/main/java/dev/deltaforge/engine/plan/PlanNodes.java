@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.plan;
 
+import dev.deltaforge.engine.operator.OneRow;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.errors.UnfitJobException;
@@ -84,6 +85,22 @@ final class PlanNodes {
     int[] levels = new int[operators.size()];
     // The rounds of a few loops are too many to recurse over.
     Deque<Integer> moved = new ArrayDeque<>(IntStream.range(0, levels.length).boxed().toList());
+    while (!moved.isEmpty()) {
+      pushBack(moved.pop(), levels, moved);
+    }
+    // What nothing sends to would come first, when no file may be written yet.
+    int afterMaps =
+        IntStream.range(0, levels.length)
+            .filter(it -> operators.get(it).role() == Operator.Role.MAPS_RECORDS)
+            .map(it -> levelAfter(levels[it], 0))
+            .max()
+            .orElse(0);
+    for (int channel = 0; channel < levels.length; channel++) {
+      if (operators.get(channel) instanceof OneRow) {
+        levels[channel] = afterMaps;
+        moved.push(channel);
+      }
+    }
     while (!moved.isEmpty()) {
       pushBack(moved.pop(), levels, moved);
     }

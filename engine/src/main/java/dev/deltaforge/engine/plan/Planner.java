@@ -61,6 +61,7 @@ final class Planner {
             strategy("zip", Node.Zip.class, ZipRule::plan),
             strategy("loop", Node.Loop.class, LoopRule::plan),
             strategy("saved rows", Node.Saved.class, SavedRule::plan),
+            strategy("saved rows", Node.OneRow.class, SavedRule::planOneRow),
             strategy("table", Graph.Table.class, TableRule::plan));
   }
 

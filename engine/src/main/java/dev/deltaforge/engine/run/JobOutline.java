@@ -61,7 +61,9 @@ final class JobOutline {
   /** {@code costlyMap} and {@code countDistinct} each make two nodes, which are one step here. */
   private int addStep(Node<?> node) {
     String name = planned.get(node).name();
-    if (isAggregate(node)) {
+    if (node.sources().isEmpty()) {
+      return add(name, "step", Set.of(), operatorsOf(node));
+    } else if (isAggregate(node)) {
       Object[] parts = Stream.concat(node.sources().stream(), Stream.of(node)).toArray();
       return add(name, "step", feedersOf(node.sources().get(0)), operatorsOf(parts));
     }

@@ -296,7 +296,7 @@ public final class CandidateJob {
             : "There is no jar at %s.".formatted(String.join(", or at ", missing)));
   }
 
-  private static List<File> builtIn() {
+  static List<File> builtIn() {
     String home = System.getProperty("deltaforge.home");
     File[] jars =
         home == null ? null : new File(home, "lib/jobs").listFiles((d, n) -> n.endsWith(".jar"));

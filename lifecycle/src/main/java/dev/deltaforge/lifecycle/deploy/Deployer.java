@@ -82,7 +82,7 @@ public final class Deployer {
     Plan.check(candidate.graph());
   }
 
-  private static CandidateJob read(String pipeline, JobSpec spec, Optional<Region> region) {
+  static CandidateJob read(String pipeline, JobSpec spec, Optional<Region> region) {
     Map<String, LocalCopy> files = new TreeMap<>();
     spec.files().forEach((name, path) -> files.put(name, LocalCopy.snapshot(name, path)));
     return new CandidateJob(JobOrigin.of(pipeline, spec), files, region);
@@ -123,6 +123,11 @@ public final class Deployer {
    */
   public static String livePipeline(Store store, JobSpec spec) {
     Deployment live = Deployments.liveOrNewest(Jobs.deployed(store));
+    if (live.className().equals(SqlCompiler.JOB)) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The live job was made of SQL. Give its file with --sql, and any Java job with --pipeline. Nothing was deployed.");
+    }
     Declarations had = live.origin().declarations();
     Declarations has = spec.declarations();
     Set<String> parameters = new HashSet<>(spec.parameters().keySet());

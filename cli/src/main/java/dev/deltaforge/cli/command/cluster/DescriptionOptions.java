@@ -5,6 +5,7 @@ import dev.deltaforge.cli.command.PoisonOptions;
 import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.lifecycle.deploy.JobSpec;
+import dev.deltaforge.lifecycle.deploy.SqlJobs;
 import dev.deltaforge.server.schedule.Schedule;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +73,7 @@ final class DescriptionOptions {
     String schedule = every == null ? null : Schedule.parse(every).text();
     return new Description(
         store,
-        pipeline,
+        pipeline == null && bundle.sql().isPresent() ? SqlJobs.NO_PIPELINE : pipeline,
         jars.isEmpty() ? null : jars,
         job.parameters().isEmpty() ? null : job.parameters(),
         files.isEmpty() ? null : files,

@@ -11,6 +11,7 @@ import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.lifecycle.backfill.BackfillReport;
 import dev.deltaforge.lifecycle.deploy.Deployer;
 import dev.deltaforge.lifecycle.deploy.JobSpec;
+import dev.deltaforge.lifecycle.deploy.SqlCompiler;
 import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.store.Store;
 import java.util.List;
@@ -72,8 +73,13 @@ public final class DeployCommand extends Subcommand {
   @Override
   public Integer call() {
     try (Store store = Store.open(job.storage())) {
-      JobSpec spec = job.bundle.spec();
-      String pipeline = named.orElseGet(() -> Deployer.livePipeline(store, spec));
+      JobSpec spec = job.bundle.compiled(named);
+      String pipeline =
+          job.bundle
+              .sql()
+              .map(it -> SqlCompiler.JOB)
+              .or(() -> named)
+              .orElseGet(() -> Deployer.livePipeline(store, spec));
       Deployer deployer =
           Deployer.following(store, pipeline, spec)
               .keepingAnswersOf(keptAnswers)
@@ -93,7 +99,7 @@ public final class DeployCommand extends Subcommand {
           () ->
               "Deployed %s. %s"
                   .formatted(
-                      pipeline,
+                      job.bundle.sql().map(Object::toString).orElse(pipeline),
                       changed
                           ? "A server will now build it, or else the next run. See: deltaforge status "
                               + job.store

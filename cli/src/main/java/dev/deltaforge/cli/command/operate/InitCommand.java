@@ -8,9 +8,11 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.Deployer;
+import dev.deltaforge.lifecycle.deploy.SqlCompiler;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,9 +24,8 @@ public final class InitCommand extends Subcommand {
   @Option(
       names = "--pipeline",
       paramLabel = "NAME",
-      required = true,
       description = "A built-in job, such as webindex or wordcount, or a class in JAR.")
-  String pipeline;
+  Optional<String> pipeline = Optional.empty();
 
   @Mixin JobOptions job;
   @Mixin GroupOption group;
@@ -40,7 +41,17 @@ public final class InitCommand extends Subcommand {
 
   @Override
   public Integer call() {
-    Deployer deployer = new Deployer(pipeline, job.bundle.spec());
+    String className =
+        job.bundle
+            .sql()
+            .map(it -> SqlCompiler.JOB)
+            .or(() -> pipeline)
+            .orElseThrow(
+                () ->
+                    new DeltaForgeException(
+                        ErrorCode.BAD_USAGE,
+                        "Name the job with --pipeline NAME, or give it as --sql FILE."));
+    Deployer deployer = new Deployer(className, job.bundle.compiled(pipeline));
     try (Store store = withoutJob(job.storage())) {
       JobCode code = deployer.asFirst().deployTo(store);
       store.reserveSpace();
@@ -80,7 +91,7 @@ public final class InitCommand extends Subcommand {
     return "Created %s for %s.\n%sNext: deltaforge submit %s %sPATH..."
         .formatted(
             job.store,
-            pipeline,
+            job.bundle.sql().map(Object::toString).orElseGet(pipeline::get),
             new TextTable("", "")
                 .add("inputs", String.join(", ", created.inputs))
                 .add("tables", String.join(", ", created.tables))

@@ -1,0 +1,2 @@
+/** Writes plans as Java on the public API. */
+package dev.deltaforge.sql.code;

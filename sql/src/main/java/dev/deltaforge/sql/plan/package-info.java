@@ -1,0 +1,2 @@
+/** Turns queries into joins on equalities, aggregates and windows. */
+package dev.deltaforge.sql.plan;

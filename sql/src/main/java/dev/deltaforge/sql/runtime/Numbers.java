@@ -1,0 +1,98 @@
+package dev.deltaforge.sql.runtime;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+
+/** SQL's arithmetic. What has no value throws, and so fails the run. */
+public final class Numbers {
+  /** A decimal with more digits than this is a mistake, and would take minutes to write out. */
+  private static final int MOST_DIGITS = 1000;
+
+  private static final MathContext DIGITS_OF_A_DOUBLE = new MathContext(15);
+
+  private Numbers() {}
+
+  public static <T extends Number> T divisor(T number) {
+    if (number instanceof BigDecimal exact ? exact.signum() == 0 : number.doubleValue() == 0) {
+      throw new ArithmeticException("division by zero. To get NULL, divide by NULLIF(x, 0)");
+    }
+    return number;
+  }
+
+  public static long divide(long a, long b) {
+    return b == -1 ? Math.negateExact(a) : a / divisor(b);
+  }
+
+  public static double quotient(BigDecimal sum, long count) {
+    return sum.divide(BigDecimal.valueOf(count), MathContext.DECIMAL128).doubleValue();
+  }
+
+  /** Takes 1 as {@code lost} for a sample, and 0 for a population. */
+  public static double variance(BigDecimal sum, BigDecimal squares, long count, long lost) {
+    BigDecimal rows = BigDecimal.valueOf(count);
+    BigDecimal spread = squares.multiply(rows).subtract(sum.pow(2));
+    return quotient(spread.divide(rows, MathContext.DECIMAL128), count - lost);
+  }
+
+  public static double defined(double result, String function) {
+    if (!Double.isFinite(result)) {
+      throw new ArithmeticException(function + " has no finite value here");
+    }
+    return result;
+  }
+
+  public static BigDecimal exact(double number) {
+    return new BigDecimal(defined(number, "a sum or cast of NaN or infinity"));
+  }
+
+  /** Drops the digits that a double does not really have, as PostgreSQL does. */
+  public static BigDecimal toDecimal(double number) {
+    return exact(number).round(DIGITS_OF_A_DOUBLE);
+  }
+
+  public static long toLong(BigDecimal whole) {
+    if (whole.toBigInteger().bitLength() >= Long.SIZE) {
+      throw new ArithmeticException(whole + " does not fit BIGINT");
+    }
+    return whole.longValue();
+  }
+
+  public static BigDecimal parse(String text) {
+    BigDecimal number = text.length() > MOST_DIGITS ? null : new BigDecimal(text.strip());
+    if (number == null || Math.abs((long) number.scale()) > MOST_DIGITS) {
+      throw new ArithmeticException("a number in a text has over " + MOST_DIGITS + " digits");
+    }
+    return number;
+  }
+
+  /** Rounds halves away from zero. */
+  public static BigDecimal round(BigDecimal number, long places) {
+    return places >= number.scale()
+        ? number
+        : number.setScale((int) Math.max(places, -MOST_DIGITS), RoundingMode.HALF_UP);
+  }
+
+  public static double round(double number, long places) {
+    if (!Double.isFinite(number)) {
+      return number;
+    }
+    BigDecimal shown = toDecimal(number);
+    return round(places < shown.scale() ? shown : exact(number), places).doubleValue();
+  }
+
+  public static BigDecimal fit(BigDecimal number, long precision, long scale) {
+    BigDecimal rounded = round(number, scale);
+    if (Rules.misfit("", rounded, (int) precision, (int) scale).isPresent()) {
+      throw new ArithmeticException(
+          number + " does not fit DECIMAL(" + precision + ", " + scale + ")");
+    }
+    return rounded;
+  }
+
+  /** Returns the one way to write a number: with so many places, or as many more as it needs. */
+  public static BigDecimal padded(BigDecimal number, long scale) {
+    BigDecimal least = number.scale() > scale ? number.stripTrailingZeros() : number;
+    return least.scale() < scale ? least.setScale((int) scale) : least;
+  }
+}

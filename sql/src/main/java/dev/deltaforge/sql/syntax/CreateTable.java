@@ -1,0 +1,82 @@
+package dev.deltaforge.sql.syntax;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.type.SqlTypeName;
+
+/** The columns of an input as they are declared, and those of its key in their order. */
+public record CreateTable(List<Field> fields, List<Field> key) {
+  private static final int MOST_DIGITS = 38;
+
+  /** Reads what follows the table's name. */
+  public static CreateTable read(Statement words) {
+    List<Field> fields = new ArrayList<>();
+    List<List<String>> keys = new ArrayList<>();
+    words.expect("(");
+    do {
+      if (words.accept("PRIMARY KEY (")) {
+        keys.add(words.names());
+        continue;
+      }
+      Field field = column(words);
+      boolean isRequired = words.accept("NOT NULL");
+      if (words.accept("PRIMARY KEY")) {
+        keys.add(List.of(field.name()));
+      }
+      fields.add(isRequired || words.accept("NOT NULL") ? field.notNull() : field);
+    } while (words.accept(","));
+    if (!words.accept(")")) {
+      throw words.unexpected("NOT NULL, PRIMARY KEY or the column's end");
+    }
+    words.expectEnd();
+    if (keys.size() != 1) {
+      throw words.problem(
+          "A table needs one PRIMARY KEY, by which batches replace and delete rows");
+    }
+    List<Field> key = new ArrayList<>();
+    for (String name : keys.get(0)) {
+      Field field =
+          fields.stream().filter(it -> it.name().equalsIgnoreCase(name)).findAny().orElse(null);
+      if (field == null || key.contains(field) || field.type() == SqlTypeName.DOUBLE) {
+        throw Refusal.at(
+            words.lineOf("PRIMARY KEY"),
+            "The key's column " + name + " is unknown, repeated or floating-point");
+      }
+      fields.set(fields.indexOf(field), field.notNull());
+      key.add(field.notNull());
+    }
+    return new CreateTable(fields, key);
+  }
+
+  private static Field column(Statement words) {
+    for (String constraint : List.of("CONSTRAINT", "FOREIGN KEY", "UNIQUE (", "CHECK (")) {
+      if (words.accept(constraint)) {
+        throw Refusal.of(constraint.replace(" (", ""));
+      }
+    }
+    String name = words.name();
+    String written = words.name().toUpperCase(Locale.ROOT);
+    SqlTypeName type = Dialect.TYPES.get(written);
+    if (type == null) {
+      throw Refusal.of("The type " + written, written);
+    } else if (type == SqlTypeName.DECIMAL) {
+      words.expect("(");
+      int precision = words.number();
+      int scale = words.accept(",") ? words.number() : 0;
+      if (precision < Math.max(1, scale) || precision > MOST_DIGITS) {
+        throw words.problem("A DECIMAL has 1 to 38 digits, and no more of them after the point");
+      }
+      words.expect(")");
+      return new Field(name, type, precision, scale, true);
+    }
+    var unusedSecondWord =
+        Stream.of("PRECISION", "VARYING", "WITH TIME ZONE").anyMatch(words::accept);
+    if (type == SqlTypeName.VARCHAR && words.accept("(")) {
+      var unusedLength = words.number();
+      words.expect(")");
+    }
+    return Field.of(name, type, true);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.deltaforge.sql;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What is outside the subset is refused by name, with its line. A tilde stands for a new line. */
+class RefusalsTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT id,~RAND() FROM t => 5: RAND is not deterministic
+          SELECT id FROM u~~WHERE ts < CURRENT_TIMESTAMP => 6: CURRENT_TIMESTAMP is not deterministic
+          SELECT NOW() => 4: NOW is not deterministic
+          SELECT~CURRENT_USER => 5: CURRENT_USER is not supported
+          SELECT id FROM t~LIMIT 3 => 5: LIMIT or OFFSET without ORDER BY is not deterministic
+          SELECT~ROW_NUMBER() OVER (PARTITION BY k) FROM t => 5: ROW_NUMBER without ORDER BY
+          SELECT~ANY_VALUE(a) FROM t => 5: ANY_VALUE is not supported
+          SELECT id FROM t~TABLESAMPLE BERNOULLI(5) => 5: TABLESAMPLE is not supported
+          SELECT /* SIN */ 'SIN',~SIN(a) FROM t => 5: SIN of [BIGINT] is not supported
+          SELECT~nothing(a) FROM t => 5: No match found for function signature nothing
+          SELECT id,~z FROM t => 5: Column 'z' not found
+          SELECT id FROM~later => 5: Object 'later' not found
+          SELECT id FROM t~WHERE => 5: Incorrect syntax near the keyword 'WHERE'
+          SELECT~ARRAY[a] FROM t => 5: The type ARRAY is not supported
+          SELECT~CAST(a AS TIME) FROM t => 5: Cast function cannot convert
+          SELECT~CAST(w AS VARCHAR(2)) FROM u => 5: A cast to a length or precision
+          SELECT~CAST(w AS DECIMAL) FROM u => 5: Give the DECIMAL its precision and scale
+          SELECT~CAST(f AS VARCHAR) FROM u => 5: A cast from DOUBLE to VARCHAR is not supported
+          SELECT~INTERVAL '1' DAY => 5: A column that is an INTERVAL is not supported
+          SELECT d +~INTERVAL '1' HOUR FROM u => 5: Adding less than days to a DATE
+          SELECT~DATE_TRUNC('decade', ts) FROM u => 5: DATE_TRUNC by decade is not supported
+          SELECT~EXTRACT(DOW FROM ts) FROM u => 5: EXTRACT by DOW is not supported
+          SELECT~SUM(a) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM t => 5: This window's frame
+          SELECT~COUNT(DISTINCT k, a) FROM t => 5: COUNT of several values
+          SELECT id FROM t WHERE a = ? => 4: A parameter is not supported
+          WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r => 4: WITH RECURSIVE is not supported
+          SELECT t.id, s.id FROM t, s => 4: Two columns are called id
+          DELETE FROM t => 4: Expected a query
+          SELECT 1;~INSERT INTO t VALUES (1, 2, 3) => 5: A statement must begin with CREATE
+          SELECT 1;~CREATE VIEW T AS SELECT 2 => 5: There is a table or view T already
+          SELECT 1;~CREATE VIEW "a b" AS SELECT 2 => 5: A name is a letter
+          SELECT 1;~CREATE VIEW w (a, b) AS SELECT 2 => 5: The view names 2 columns, but its query has 1
+          SELECT 1;~CREATE TABLE x (a INT) => 5: A table needs one PRIMARY KEY
+          SELECT 1; CREATE TABLE x (a INT,~PRIMARY KEY (b)) => 5: The key's column b is unknown
+          SELECT 1; CREATE TABLE x (a INT PRIMARY KEY,~b JSON) => 5: The type JSON is not supported
+          SELECT 1; CREATE TABLE x (a INT PRIMARY KEY,~b INT DEFAULT 1) => 5: Expected NOT NULL, PRIMARY KEY or the column's end, but found DEFAULT
+          SELECT 1; CREATE TABLE x (a INT PRIMARY KEY,~CHECK (a > 0)) => 5: CHECK is not supported
+          """)
+  void aStatementIsRefused(String query, String message) throws IOException {
+    assertRefused(
+        Comparison.TABLES + "CREATE MATERIALIZED VIEW v AS " + query.replace('~', '\n'),
+        "line " + message);
+  }
+
+  @Test
+  void aJobNeedsAnInputAndATable() throws IOException {
+    assertRefused(Comparison.TABLES, "A job needs");
+    assertRefused("CREATE MATERIALIZED VIEW v AS SELECT 1", "A job needs");
+  }
+
+  @Test
+  void aViewWithMoreColumnsThanARecordCanHaveIsRefused() throws IOException {
+    String columns =
+        IntStream.range(0, 300).mapToObj(i -> "a + " + i).collect(Collectors.joining(", "));
+    assertRefused(
+        Comparison.TABLES + "CREATE MATERIALIZED VIEW v AS SELECT " + columns + " FROM t",
+        "line 4: A row may have 250 columns");
+  }
+
+  private void assertRefused(String sql, String message) throws IOException {
+    Path file = Files.writeString(folder.resolve("job.sql"), sql);
+    assertThatThrownBy(
+            () -> new CalciteCompiler().compile(file, Optional.empty(), folder.resolve("job.jar")))
+        .isInstanceOf(DeltaForgeException.class)
+        .hasMessageContaining(message);
+  }
+}

@@ -1,0 +1,215 @@
+package dev.deltaforge.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.JobModule;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.codec.Descending;
+import dev.deltaforge.api.codec.Named;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.lifecycle.deploy.Deployer;
+import dev.deltaforge.protocol.Mode;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A job of SQL through deployments, and on rows that it cannot take. */
+class SqlJobTest {
+  private static final String SALES =
+      "CREATE TABLE sales (shop TEXT, id INT PRIMARY KEY, price DECIMAL(5, 2), deleted BOOLEAN);\n";
+  private static final String TWO_SALES =
+      """
+      {"id":1,"shop":"Oslo","price":1.5,"deleted":true}
+      {"id":2,"shop":"Oslo","price":2}""";
+
+  @TempDir Path folder;
+  private SqlStore store;
+
+  public static final class Parcels implements Job {
+    enum Size {
+      SMALL,
+      LARGE
+    }
+
+    record Parcel(
+        UUID id,
+        List<String> tags,
+        @Descending int items,
+        Optional<Size> size,
+        @Named("netPrice") BigDecimal price,
+        Optional<Float> kilos) {}
+
+    public static final class Part implements JobModule<Void> {
+      @Override
+      public Void define(Pipeline pipeline) {
+        pipeline.output(
+            "parcels", pipeline.input(Input.of("given", Parcel.class, "id")).saved("kept"), "id");
+        return null;
+      }
+    }
+
+    @Override
+    public void define(Pipeline pipeline) {
+      pipeline.include(Part.class);
+    }
+  }
+
+  @BeforeEach
+  void open() throws IOException {
+    store = new SqlStore(folder);
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  @Test
+  void anEditRebuildsOnlyItsViewAndThoseThatReadIt() throws IOException {
+    String sql =
+        SALES
+            + """
+            CREATE MATERIALIZED VIEW shops AS SELECT shop, SUM(price) AS total FROM sales GROUP BY shop;
+            CREATE VIEW dear AS SELECT id FROM sales WHERE price > 1;
+            CREATE MATERIALIZED VIEW counted AS SELECT COUNT(*) AS n FROM dear;
+            CREATE MATERIALIZED VIEW dearest AS SELECT MAX(price) AS price FROM sales;""";
+    store.deploy(sql);
+    store.submit("sales", TWO_SALES);
+    store.run(Mode.AUTO);
+
+    Deployer edit =
+        store.candidate("-- Moved.\n" + sql.replace("> 1", "> 9"), Optional.empty(), List.of());
+    assertThat(rebuiltBy(edit)).containsExactlyInAnyOrder("Sql_dear", "Sql_counted", "SqlJob");
+    store.deploy(edit);
+
+    assertThat(store.run(Mode.AUTO).mode()).isEqualTo(Mode.INCREMENTAL);
+    assertThat(store.lines("counted")).containsExactly("{\"n\":0}");
+    assertThat(store.lines("shops")).containsExactly("{\"shop\":\"Oslo\",\"total\":3.50}");
+
+    store.deploy(sql + "CREATE MATERIALIZED VIEW twice AS SELECT price * 2 AS price FROM dearest");
+    store.submit("sales", "{\"id\":2,\"_deleted\":true}");
+    assertThat(store.run(Mode.INCREMENTAL).mode()).isEqualTo(Mode.INCREMENTAL);
+    assertThat(store.lines("twice")).containsExactly("{\"price\":3.00}");
+    assertThat(store.lines("counted")).containsExactly("{\"n\":1}");
+  }
+
+  @Test
+  void theSameTextGivesTheSameJar() throws IOException {
+    var sql = new StringBuilder(Comparison.TABLES);
+    for (String query : Files.readAllLines(Path.of("src/test/resources/subqueries.sql"))) {
+      sql.append("CREATE MATERIALIZED VIEW v%d AS %s\n;".formatted(sql.length(), query));
+    }
+    Path file = Files.writeString(folder.resolve("job.sql"), sql);
+    new CalciteCompiler().compile(file, Optional.empty(), folder.resolve("a.jar"));
+    new CalciteCompiler().compile(file, Optional.empty(), folder.resolve("b.jar"));
+
+    assertThat(folder.resolve("a.jar")).hasSameBinaryContentAs(folder.resolve("b.jar"));
+  }
+
+  @Test
+  void aViewOfAJavaJobsTableIsAddedWithoutMappingItsInput() throws IOException {
+    Path jar = folder.resolve("parcels.jar");
+    String classes = Parcels.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+    ToolProvider.findFirst("jar")
+        .orElseThrow()
+        .run(System.out, System.err, "cfM", jar.toString(), "-C", classes, "dev");
+    Optional<String> name = Optional.of(Parcels.class.getName());
+    store.deploy(new Deployer(name.get(), List.of(jar), Map.of()));
+    String id = new UUID(0, 7).toString();
+    store.submit(
+        "given",
+        "{\"id\":\"%s\",\"tags\":[\"a\"],\"items\":3,\"size\":\"LARGE\",\"netPrice\":1.23450}"
+            .formatted(id));
+    store.run(Mode.AUTO);
+
+    Deployer added =
+        store.candidate(
+            "CREATE MATERIALIZED VIEW v AS SELECT *, netprice * items AS total FROM parcels",
+            name,
+            List.of(jar));
+    assertThat(store.preview(added).steps()).noneMatch(it -> it.action().equals("remap"));
+    store.deploy(added);
+    store.run(Mode.AUTO);
+
+    assertThat(store.lines("v"))
+        .containsExactly(
+            "{\"id\":\"%s\",\"items\":3,\"size\":\"LARGE\",\"netPrice\":1.2345,\"kilos\":null,\"total\":3.7035}"
+                .formatted(id));
+    assertThat(
+            rebuiltBy(
+                store.candidate("CREATE MATERIALIZED VIEW w AS SELECT 1", name, List.of(jar))))
+        .containsExactlyInAnyOrder("Sql_w", "SqlJob");
+  }
+
+  @Test
+  void aDecimalThatDoesNotFitItsColumnIsBadInput() throws IOException {
+    store.deploy(
+        SALES + "CREATE MATERIALIZED VIEW v AS SELECT ROUND(price, 1) AS price FROM sales");
+    for (String price : List.of("1.005", "1000")) {
+      assertThatThrownBy(() -> store.submit("sales", "{\"id\":1,\"price\":" + price + "}"))
+          .hasMessageContaining("does not fit DECIMAL(5, 2)");
+    }
+    store.submit("sales", "{\"id\":1,\"price\":999.9500}");
+    store.run(Mode.AUTO);
+
+    assertThat(store.lines("v")).containsExactly("{\"price\":1000.0}");
+  }
+
+  @Test
+  void whatHasNoValueFailsTheRunUntilTheRowsAreCorrected() throws IOException {
+    store.deploy(
+        SALES
+            + """
+            CREATE MATERIALIZED VIEW ratio AS SELECT 1 / (COUNT(*) - 3) AS n FROM sales;
+            CREATE MATERIALIZED VIEW single AS SELECT (SELECT id FROM sales WHERE shop = 'Lima') AS id""");
+    store.submit("sales", TWO_SALES);
+    store.run(Mode.AUTO);
+
+    store.submit("sales", "{\"id\":3,\"shop\":\"Lima\"}");
+    assertThatThrownBy(() -> store.run(Mode.INCREMENTAL))
+        .hasMessageContainingAll("ratio", "division by zero");
+    store.submit("sales", "{\"id\":4,\"shop\":\"Lima\"}");
+    assertThatThrownBy(() -> store.run(Mode.INCREMENTAL))
+        .hasMessageContainingAll("single", "has 2 rows");
+    store.submit("sales", "{\"id\":4,\"shop\":\"Rome\"}");
+    store.run(Mode.INCREMENTAL);
+
+    assertThat(store.lines("single")).containsExactly("{\"id\":3}");
+  }
+
+  /**
+   * A new row on one side of a join never meets a row that the same batch removes from the other.
+   */
+  @Test
+  void rowsThatNeverExistTogetherCannotFailARun() throws IOException {
+    store.deploy(
+        Comparison.TABLES
+            + "CREATE MATERIALIZED VIEW v AS SELECT 6 / (a - b) AS n FROM t JOIN s USING (k)");
+    for (int a : List.of(1, 2, 1)) {
+      store.submit("t", "{\"id\":1,\"k\":1,\"a\":%d}".formatted(a));
+      store.submit("s", "{\"id\":1,\"k\":1,\"b\":%d}".formatted(3 - a));
+      store.run(Mode.INCREMENTAL);
+
+      assertThat(store.lines("v")).containsExactly("{\"n\":%d}".formatted(a == 1 ? -6 : 6));
+    }
+  }
+
+  private List<String> rebuiltBy(Deployer candidate) {
+    return store.preview(candidate).modules().stream()
+        .filter(it -> it.action().equals("rebuild"))
+        .map(it -> it.name())
+        .toList();
+  }
+}
