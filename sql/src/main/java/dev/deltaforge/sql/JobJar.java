@@ -33,7 +33,7 @@ import org.eclipse.jdt.internal.compiler.problem.DefaultProblemFactory;
 
 /** Compiles a job's Java in memory. Its jar also has that Java and the SQL, for people to read. */
 final class JobJar {
-  private static final String FOLDER = "dev/deltaforge/sql/job/";
+  private static final String FOLDER = "generated/";
   private static final LocalDateTime ALWAYS = LocalDateTime.of(2027, 1, 1, 0, 0);
   private static final List<Class<?>> RUNTIME =
       List.of(Numbers.class, Rules.class, Texts.class, Times.class, Values.class, Windows.class);
@@ -139,7 +139,7 @@ final class JobJar {
     @Override
     public boolean isPackage(char[][] parent, char[] name) {
       return Character.isLowerCase(name[0])
-          && (parent != null || List.of("java", "dev").contains(new String(name)));
+          && (parent != null || List.of("java", "dev", "generated").contains(new String(name)));
     }
 
     @Override

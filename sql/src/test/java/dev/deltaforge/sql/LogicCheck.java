@@ -122,10 +122,13 @@ final class LogicCheck {
       views.clear();
     } catch (DeltaForgeException e) {
       Matcher view = VIEW.matcher(e.getMessage());
-      if (!view.find() || !e.getMessage().matches("(?s).*(division by zero|overflow).*")) {
+      if (!view.find()
+          || !e.getMessage().matches("(?s).*(division by zero|overflow|NumberFormat).*")) {
         throw e;
       }
-      count("failed its run by a division by zero or an overflow", views.remove(view.group(1)));
+      count(
+          "failed its run by a division by zero, an overflow or a cast",
+          views.remove(view.group(1)));
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.Map;
  * the columns that this reads, so that an edit elsewhere keeps the module's saved state.
  */
 final class Source {
-  static final String PACKAGE = "dev.deltaforge.sql.job";
+  static final String PACKAGE = "generated";
   static final String HEAD =
       """
       package %s;

@@ -74,6 +74,9 @@ public final class Exprs {
 
   /** Takes one of SQL's six operators. */
   static Expr compare(Expr a, String operator, Expr b) {
+    if (isNullLiteral(a) || isNullLiteral(b)) {
+      return nullOf(Type.BOOLEAN);
+    }
     return switch (operator) {
       case "=" -> new Call(Type.BOOLEAN, EQUAL, alike(a, b));
       case "<>", "!=" -> not(compare(a, "=", b));

@@ -57,7 +57,7 @@ final class Scalars {
       return writtenCast(first, call.getOperands().get(0).getType(), call.getType());
     }
     return switch (name) {
-      case "CAST" -> first;
+      case "CAST" -> addedCast(first, call.getOperands().get(0).getType(), call.getType());
       case "AND", "OR" -> Exprs.all(Form.valueOf(name), operands);
       case "NOT" -> Exprs.not(first);
       case "=", "<>", "!=", "<", "<=", ">", ">=" -> Exprs.compare(first, name, last);
@@ -119,6 +119,15 @@ final class Scalars {
                 Refusal.ofFunction(
                     name,
                     operands.isEmpty() ? "" : " of " + operands.stream().map(Expr::type).toList()));
+  }
+
+  /** A cast that Calcite has added may lose nothing. */
+  private static Expr addedCast(Expr value, RelDataType from, RelDataType to) {
+    Type type = Type.of(to);
+    if (type != value.type() && type.widensTo(value.type()) && !Exprs.isNullLiteral(value)) {
+      throw Refusal.of("A %s in the place of a %s, without a CAST,".formatted(value.type(), type));
+    }
+    return type == Type.VARCHAR ? writtenCast(value, from, to) : value;
   }
 
   /** Only a cast that the user wrote rounds a decimal. */

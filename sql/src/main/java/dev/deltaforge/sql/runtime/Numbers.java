@@ -59,7 +59,12 @@ public final class Numbers {
   }
 
   public static BigDecimal parse(String text) {
-    BigDecimal number = text.length() > MOST_DIGITS ? null : new BigDecimal(text.strip());
+    BigDecimal number;
+    try {
+      number = text.length() > MOST_DIGITS ? null : new BigDecimal(text.strip());
+    } catch (NumberFormatException e) {
+      throw new NumberFormatException("'" + text + "' is no number");
+    }
     if (number == null || Math.abs((long) number.scale()) > MOST_DIGITS) {
       throw new ArithmeticException("a number in a text has over " + MOST_DIGITS + " digits");
     }
