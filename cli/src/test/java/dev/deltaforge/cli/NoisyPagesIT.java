@@ -113,6 +113,19 @@ class NoisyPagesIT {
   }
 
   @Test
+  void parquetIsReadAsLinesAre() throws IOException {
+    String url = serve();
+    fetch(folder, 0, 10, "edited");
+    fetch(folder, 10, PAGES, "first");
+    Cli.json("run", rerun);
+    Path out = folder.resolve("parquet");
+    Cli.json("export", rerun, "--input=crawl", "--format=parquet", "--out", out);
+
+    assertThat(noiseOf(url, out.resolve("crawl"))).isEqualTo(PAGES - 10);
+    assertTablesEqualTheRerun();
+  }
+
+  @Test
   void aSnapshotOfNoiseDeletesOnlyWhatItLacks() throws IOException {
     String url = serve();
     Path snapshot = fetch(folder, 1, PAGES, "first");

@@ -1,6 +1,9 @@
 package dev.deltaforge.benchmarks.cluster;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.deltaforge.benchmarks.harness.DataFolders;
+import dev.deltaforge.benchmarks.harness.Format;
+import dev.deltaforge.benchmarks.harness.ServerDriver;
 import dev.deltaforge.client.Client;
 import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.client.Parallel;
@@ -14,6 +17,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -59,13 +63,19 @@ public final class RecrawlCommand implements Callable<Integer> {
   @Option(names = "--senders", description = "How many uploads are under way at once.")
   int senders = 32;
 
-  private record Upload(byte[] bytes, Batch.Size size) {}
+  @Option(names = "--warc", description = "Send gzipped WARC, and not JSON Lines in zstd.")
+  boolean sendsWarc;
+
+  private Path files;
+
+  private record Upload(Path file, Batch.Size size) {}
 
   @Override
   public Integer call() throws IOException {
     Profile profile = saved == null ? Profile.WEB : Profile.copiesOf(saved);
     List<Load> crawls = Load.parse(loads);
     var corpus = new Corpus(pages, seed, crawls, profile);
+    files = Files.createTempDirectory("deltaforge-crawl");
     try (Target cluster = target) {
       Client client = Client.connect(String.join(",", cluster.start()));
       long before = client.status().version();
@@ -76,7 +86,16 @@ public final class RecrawlCommand implements Callable<Integer> {
         measure(client, uploads);
         changed += uploads.stream().mapToLong(upload -> upload.size().changed()).sum();
       }
-      Target.check(client, before, client.status().version(), changed);
+      long last = client.status().version();
+      if (target.ignoresNoise) {
+        Target.verify(client, last);
+      } else {
+        Target.check(client, before, last, changed);
+      }
+      int digest = ServerDriver.digestsOf(client, last).hashCode();
+      System.out.println("digest of all tables: " + Integer.toHexString(digest));
+    } finally {
+      DataFolders.delete(files);
     }
     return 0;
   }
@@ -87,7 +106,7 @@ public final class RecrawlCommand implements Callable<Integer> {
     Target.Bill bill = target.measure(() -> publish(client, uploads));
     bill.print("core-s a GB", gb);
     if (bill.dataNodeBytes() > 0) {
-      double sent = uploads.stream().mapToLong(upload -> upload.bytes().length).sum();
+      double sent = uploads.stream().mapToLong(upload -> upload.file().toFile().length()).sum();
       Target.row("bytes that DataNodes write for each byte sent", bill.dataNodeBytes() / sent);
       Target.row("and for each byte of the pages", bill.dataNodeBytes() / 1e9 / gb);
     }
@@ -98,7 +117,9 @@ public final class RecrawlCommand implements Callable<Integer> {
     List<Supplier<Long>> sends =
         uploads.stream()
             .<Supplier<Long>>map(
-                upload -> () -> client.submit(NewBatch.of("crawl"), upload.bytes()).inputVersion())
+                upload ->
+                    () ->
+                        client.submit(NewBatch.of("crawl"), List.of(upload.file())).inputVersion())
             .toList();
     long last = Collections.max(Parallel.call(senders, sends));
     Target.row("acknowledged, s", (System.nanoTime() - start) / 1e9);
@@ -115,14 +136,21 @@ public final class RecrawlCommand implements Callable<Integer> {
         .toList();
   }
 
-  private static Upload write(Batch batch, Shard shard) {
-    var bytes = new ByteArrayOutputStream();
-    Batch.Size size;
-    try (OutputStream packed = Compression.ZST.pack(bytes)) {
-      size = batch.write(shard, packed);
+  private Upload write(Batch batch, Shard shard) {
+    Path file = files.resolve(shard.index() + (sendsWarc ? ".warc.gz" : Compression.ZST.suffix()));
+    var lines = new ByteArrayOutputStream();
+    try {
+      Batch.Size size = batch.write(shard, lines);
+      if (sendsWarc) {
+        Format.WARC.convert(lines.toByteArray(), file);
+      } else {
+        try (OutputStream packed = Compression.ZST.pack(Files.newOutputStream(file))) {
+          lines.writeTo(packed);
+        }
+      }
+      return new Upload(file, size);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Upload(bytes.toByteArray(), size);
   }
 }

@@ -51,6 +51,9 @@ final class Target implements AutoCloseable {
   @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for `cluster up`.")
   List<String> settings = new ArrayList<>();
 
+  @Option(names = "--ignore-noise", description = "The job has, or is given, noise=ignore.")
+  boolean ignoresNoise;
+
   private Path folder;
   private Cluster cluster;
 
@@ -68,6 +71,9 @@ final class Target implements AutoCloseable {
     var shape = new Cluster.Shape(workers, partitions, "now", keep);
     settings.addAll(0, ownSettings);
     cluster = new Cluster(Cli.in(home), folder.resolve("cluster"), shape, settings);
+    if (ignoresNoise) {
+      cluster.defineJobWith("noise=ignore");
+    }
     cluster.start(Map.of());
     return cluster.servers();
   }
@@ -133,6 +139,10 @@ final class Target implements AutoCloseable {
             .map(number -> client.version(number).findPath("changed_records").asLong())
             .sum();
     ServerDriver.check(found == changed, "%d pages changed, but runs found %d.", changed, found);
+    verify(client, upTo);
+  }
+
+  static void verify(Client client, long upTo) {
     Verification verification = client.verify(upTo, Progress.IGNORED);
     ServerDriver.check(verification.ok(), "The last version is wrong: %s", verification);
   }

@@ -28,6 +28,7 @@ public final class Cluster implements Deployment {
   private final Shape shape;
   private final List<String> settings;
   private final Http http = new Http(null);
+  private List<String> jobOptions = List.of();
   private double failingShare;
   private volatile JsonNode status;
 
@@ -58,6 +59,11 @@ public final class Cluster implements Deployment {
     return hasZones;
   }
 
+  /** Gives the job a parameter, as {@code NAME=VALUE}. Call it first. */
+  public void defineJobWith(String parameter) {
+    jobOptions = List.of("--param=" + parameter);
+  }
+
   /** Has this share of task attempts fail, under each server that starts from now on. */
   public void failTasks(double share) {
     failingShare = share;
@@ -77,6 +83,7 @@ public final class Cluster implements Deployment {
     up.add("--set=spark.deltaforge.faults.fail=" + failingShare);
     up.addAll(poisonOptions);
     up.addAll(storeOptions);
+    up.addAll(jobOptions);
     up.addAll(zoneOptions);
     status = cli.with(environment).json(up.toArray());
   }
