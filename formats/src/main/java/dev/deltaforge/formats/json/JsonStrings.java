@@ -75,23 +75,6 @@ final class JsonStrings {
     return ((word & 0x7F * ONES) + 0x7F * ONES) | word;
   }
 
-  /** Appends what {@link RowWriter#writeString} would for this text, which is valid UTF-8. */
-  static void copy(byte[] text, RowWriter out) {
-    int start = 0;
-    for (int at = 0; at < text.length; at++) {
-      while (at + Long.BYTES < text.length && !hasByteBelowTwo((long) LONGS.get(text, at))) {
-        at += Long.BYTES;
-      }
-      if (text[at] == 0 || text[at] == 1) {
-        out.writeBytes(text, start, at);
-        writeCodePoint(text[at], out);
-        start = at + 1;
-      }
-    }
-    out.writeBytes(text, start, text.length);
-    out.writeByte(0);
-  }
-
   /** Takes valid JSON, in which a backslash occurs only in a string. */
   static boolean hasUnpairedSurrogate(byte[] bytes, int from, int to) {
     boolean wantsLow = false;
@@ -105,10 +88,6 @@ final class JsonStrings {
       at += isUnicode ? 6 : bytes[at] == '\\' ? 2 : 1;
     }
     return false;
-  }
-
-  private static boolean hasByteBelowTwo(long word) {
-    return ((word - 2 * ONES) & ~word & ONES << 7) != 0;
   }
 
   /** Copies ASCII and short escapes for as long as {@code out} need not grow, and says how far. */

@@ -75,7 +75,7 @@ public final class NamedValue {
       @Override
       void string(RowWriter out) {
         if (out != null) {
-          JsonStrings.copy(text, out);
+          out.writeUtf8(text, 0, text.length);
         }
       }
     };

@@ -1,8 +1,8 @@
 package dev.deltaforge.formats.stream;
 
 import java.time.Duration;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 
 /**
@@ -28,7 +28,9 @@ public final class BufferPool {
   private final HeapLimits limits;
   private final int readersMib;
   private final Quota freeReadersMib;
-  private final Queue<byte[]> idle = new ConcurrentLinkedQueue<>();
+
+  /** The last that was used comes first, since it may still be in a cache. */
+  private final Deque<byte[]> idle = new ConcurrentLinkedDeque<>();
 
   /** A borrower that has waited for {@code timeout} fails as {@code OVERLOADED}. */
   public BufferPool(long budgetBytes, Duration timeout) {
@@ -49,17 +51,27 @@ public final class BufferPool {
   Loan borrow(int mib) {
     int cost = take(mib);
     int size = (mib << 20) - HEADER;
-    // An array is made only when none is idle, so idle and lent ones together fit the budget.
-    byte[] bytes;
-    do {
-      bytes = idle.poll();
-    } while (bytes != null && bytes.length != size);
+    byte[] bytes = takeIdle(size);
     try {
       return new Loan(bytes == null ? new byte[size] : bytes, cost);
     } catch (OutOfMemoryError e) {
       freeMib.release(cost);
       throw e;
     }
+  }
+
+  /** Returns null after dropping as much, so that idle and lent arrays together fit the budget. */
+  private byte[] takeIdle(int size) {
+    for (byte[] bytes : idle) {
+      if (bytes.length == size && idle.remove(bytes)) {
+        return bytes;
+      }
+    }
+    for (long dropped = 0; dropped < size; ) {
+      byte[] oldest = idle.pollLast();
+      dropped += oldest == null ? size : oldest.length;
+    }
+    return null;
   }
 
   public HeapLimits limits() {
@@ -165,7 +177,7 @@ public final class BufferPool {
         freeReadersMib.release(takenFromReaders);
         oversized.release(1);
       } else if (bytes != null) {
-        idle.add(bytes);
+        idle.addFirst(bytes);
       }
       bytes = null;
       freeMib.release(cost);

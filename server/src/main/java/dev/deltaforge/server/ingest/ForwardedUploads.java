@@ -36,7 +36,11 @@ import java.util.function.Supplier;
  * the worker's calls of the acceptor. {@link UploadService} is the other end.
  */
 record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements Uploads {
-  private static final int MOST_BYTES = 128 << 10;
+  private static final int LEAST_BYTES = 32 << 10;
+
+  /** Each piece wakes six threads, which costs as much as copying 100 KB. */
+  private static final int MOST_BYTES = 512 << 10;
+
   private static final String AGAIN = " Send the batch again, under the same id.";
 
   /** Starts an upload. The answer is the JSON of its result. */
@@ -91,6 +95,7 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
     private final BlockingQueue<Optional<Link.Question>> calls = new LinkedBlockingQueue<>();
     private final AtomicInteger waiting = new AtomicInteger();
     private UploadContext begun;
+    private long received;
 
     Forwarding(InputStream body, UploadWait queue) {
       this.body = body;
@@ -137,21 +142,18 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
       question.answer(() -> call.verb() == Verb.READ ? read() : WIRE.write(make(call)));
     }
 
-    /** Returns no bytes at the end. It waits for the client only once, and holds no buffer then. */
+    /** Returns no bytes at the end. A client that stalls holds less than it has sent. */
     private byte[] read() throws IOException {
       int first = body.read();
       if (first < 0) {
         return new byte[0];
       }
 
-      byte[] bytes = new byte[MOST_BYTES];
+      byte[] bytes = new byte[(int) Math.max(LEAST_BYTES, Math.min(MOST_BYTES, received / 2))];
       bytes[0] = (byte) first;
-      int size = 1;
-      for (int count = 0; count >= 0 && size < MOST_BYTES && body.available() > 0; ) {
-        count = body.read(bytes, size, MOST_BYTES - size);
-        size += Math.max(0, count);
-      }
-      return size == MOST_BYTES ? bytes : Arrays.copyOf(bytes, size);
+      int size = 1 + body.readNBytes(bytes, 1, bytes.length - 1);
+      received += size;
+      return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
     }
 
     private Object make(Call call) {

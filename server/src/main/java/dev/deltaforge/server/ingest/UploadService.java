@@ -34,7 +34,7 @@ import java.util.function.Supplier;
 
 /** A worker's end of {@link ForwardedUploads} and {@link ChildCalls}. Thread-safe. */
 public final class UploadService implements BiConsumer<Link, Link.Question> {
-  private static final int MOST_PIECES_AHEAD = 8;
+  private static final int MOST_PIECES_AHEAD = 2;
 
   private final Supplier<Ingest> newIngest;
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemons.named("upload"));
