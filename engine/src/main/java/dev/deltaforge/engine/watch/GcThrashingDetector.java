@@ -5,6 +5,9 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
+import java.lang.ref.Reference;
+import java.lang.ref.ReferenceQueue;
+import java.lang.ref.WeakReference;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -23,6 +26,9 @@ final class GcThrashingDetector {
   private static final double SHARE_OF_TIME = 0.9;
   private static final double SHARE_OF_EDEN = 0.98;
   private static final int SAMPLES = 4;
+  private static final long LONGEST_SLEEP_MILLIS = 60_000;
+
+  private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
 
   private final GarbageCollectorMXBean[] collectors =
       ManagementFactory.getGarbageCollectorMXBeans().toArray(GarbageCollectorMXBean[]::new);
@@ -46,16 +52,31 @@ final class GcThrashingDetector {
       long start = System.nanoTime();
       long pausedBefore = pausedNanos();
       LockSupport.parkNanos(PERIOD_NANOS);
-      boolean isPaused = pausedNanos() - pausedBefore > SHARE_OF_TIME * (System.nanoTime() - start);
+      long paused = pausedNanos() - pausedBefore;
+      boolean isPaused = paused > SHARE_OF_TIME * (System.nanoTime() - start);
       evidence = isPaused && edenStaysFull() ? evidence + 1 : Math.max(evidence - 1, 0);
+      if (paused == 0 && evidence == 0) {
+        awaitCollection();
+      }
     }
     action.run();
   }
 
+  /** To wake each second would be a third of what an idle server costs. */
+  private void awaitCollection() {
+    try {
+      var garbage = new WeakReference<>(new Object(), collected);
+      collected.remove(LONGEST_SLEEP_MILLIS);
+      Reference.reachabilityFence(garbage);
+    } catch (InterruptedException | OutOfMemoryError ignored) {
+      // It only takes its next sample sooner.
+    }
+  }
+
   private boolean edenStaysFull() {
     try {
-      MemoryUsage collected = eden == null ? null : eden.getCollectionUsage();
-      return collected != null && collected.getUsed() > SHARE_OF_EDEN * collected.getCommitted();
+      MemoryUsage after = eden == null ? null : eden.getCollectionUsage();
+      return after != null && after.getUsed() > SHARE_OF_EDEN * after.getCommitted();
     } catch (OutOfMemoryError full) {
       return true;
     }

@@ -55,7 +55,7 @@ public record NoiseCall(String input, InputFunction function, List<Line> lines) 
             jobs.reader().graph().loader(),
             null,
             !ingest.markings().areRemote());
-    return filter.newJudge().noiseAmong(candidates).toLongArray();
+    return filter.noiseAmong(candidates).toLongArray();
   }
 
   /**

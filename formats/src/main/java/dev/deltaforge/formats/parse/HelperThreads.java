@@ -35,9 +35,14 @@ public final class HelperThreads implements AutoCloseable {
     this.free = new Semaphore(threads - 1);
   }
 
+  /** Returns whether all work is done by its caller. */
+  boolean areNone() {
+    return threads == 1;
+  }
+
   /** Returns whether the callers that are {@link #inTurn} keep most of the cores busy. */
   boolean areOfNoUse() {
-    return threads == 1 || 2 * turns.availablePermits() < threads;
+    return areNone() || 2 * turns.availablePermits() < threads;
   }
 
   /** Runs the work here and on free threads, {@code most} in all, and does not wait for those. */

@@ -16,7 +16,7 @@ import dev.deltaforge.guard.Guard;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.concurrent.CancellationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,9 +49,17 @@ public final class NoiseFilter {
   public record Candidate(RowWriter row, int keyEnd, Kept kept) {}
 
   /** Compares lines with their kept records, here or in another process. */
-  public interface Judge {
+  public interface Judge extends AutoCloseable {
     /** Returns the positions of those that surely give the result of their kept record. */
     BitSet noiseAmong(List<Candidate> lines);
+
+    /** Returns whether it is best asked about many lines at once. */
+    default boolean isRemote() {
+      return true;
+    }
+
+    @Override
+    default void close() {}
   }
 
   /**
@@ -76,40 +84,73 @@ public final class NoiseFilter {
     this.runsAreHere = runsAreHere;
   }
 
-  /** Returns a judge for one thread. */
-  public Judge newJudge() {
-    return new Caller();
+  /** Compares some lines, for any thread. If a call never returns, they all stay whole. */
+  public BitSet noiseAmong(List<Candidate> lines) {
+    return CheckThreads.call(
+        loader,
+        other,
+        giveUp -> {
+          try (Judge judge = newJudge(() -> giveUp.accept(new BitSet()))) {
+            return judge.noiseAmong(lines);
+          }
+        });
+  }
+
+  /**
+   * Returns a judge for this thread, which must be one of the {@link CheckThreads}. It calls the
+   * function right here, while the line is in the processor's cache.
+   *
+   * @param giveUp what another thread runs if a call never returns
+   */
+  Judge newJudge(Runnable giveUp) {
+    return new Caller(giveUp);
   }
 
   private final class Caller implements Judge {
     private final ResultReader<?, ?> reader = ResultReader.of(input, key);
     private final RecordDecoder decoder =
         new RecordDecoder(schema, input.shape(), input.keyShape());
+    private final CallTimer timer = new CallTimer(ResultReader.class, LONGEST_CALL);
+    private volatile boolean isGivenUp;
+
+    Caller(Runnable giveUp) {
+      timer.onGivingUp(
+          () -> {
+            isGivenUp = true;
+            turnOff();
+            giveUp.run();
+          });
+    }
 
     @Override
     public BitSet noiseAmong(List<Candidate> lines) {
-      return lines.isEmpty() || isOff
-          ? new BitSet()
-          : CheckThreads.call(loader, other, giveUp -> compare(lines, giveUp));
-    }
-
-    private BitSet compare(List<Candidate> lines, Consumer<BitSet> giveUp) {
       BitSet noise = new BitSet();
-      try (CallTimer timer = new CallTimer(ResultReader.class, LONGEST_CALL);
-          var unused = ContextLoader.set(loader)) {
-        timer.onGivingUp(
-            () -> {
-              turnOff();
-              giveUp.accept(new BitSet());
-            });
+      try (var unused = ContextLoader.set(loader)) {
         for (int i = 0; i < lines.size() && !isOff; i++) {
-          noise.set(i, isNoise(lines.get(i), timer));
+          noise.set(i, isNoise(lines.get(i)));
         }
+      }
+      if (timer.hasStopped()) {
+        // This thread goes on to write the lines, which must not meet the timer's interrupt.
+        timer.close();
+      }
+      if (isGivenUp) {
+        throw new CancellationException("Its caller has gone on without it.");
       }
       return noise;
     }
 
-    private boolean isNoise(Candidate line, CallTimer timer) {
+    @Override
+    public boolean isRemote() {
+      return false;
+    }
+
+    @Override
+    public void close() {
+      timer.close();
+    }
+
+    private boolean isNoise(Candidate line) {
       RowWriter fields = decoder.fieldsOf(line.row, HEADER, line.keyEnd);
       RowWriter result = null;
       timer.step();

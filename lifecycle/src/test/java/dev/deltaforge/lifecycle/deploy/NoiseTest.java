@@ -181,6 +181,21 @@ class NoiseTest {
   }
 
   @Test
+  void aCallThatIsStoppedLeavesItsLineWhole() {
+    assertThat(site.send(line("one", html("a", "deaf")) + line("two", SECOND)).noise()).isZero();
+    assertThat(site.store.accepted()).isEqualTo(2);
+  }
+
+  @Test
+  void aCallThatCannotBeStoppedAsksForWholeLines() {
+    Submission batch = changes();
+    String lines = line("one", html("a", "deaf".repeat(5)));
+
+    assertThatThrownBy(() -> site.send(batch, lines)).hasMessageContaining("Whole-Lines: true");
+    assertThat(site.send(batch.with(Noise.KEPT), lines).duplicate()).isFalse();
+  }
+
+  @Test
   void aLargePageIsKeptWhole() {
     assertThat(site.send(line("one", html("a", "x".repeat(3 << 20)))).noise()).isZero();
   }

@@ -48,6 +48,10 @@ final class NoisyStore implements AutoCloseable {
           if (page.html().contains("counted")) calls++;
           if (page.html().contains("poison")) throw new IllegalStateException("poison");
           if (page.html().contains("bottomless")) return read(page, fields);
+          for (int stops = page.html().split("deaf").length; stops > 1; stops--) {
+            java.util.concurrent.locks.LockSupport.parkNanos(60_000_000_000L);
+            if (stops > 2) Thread.interrupted();
+          }
           var parts = List.of(page.html().split("[|]")).subList(0, fields);
           return new Seen(page.url(), String.join("|", parts));
         }
