@@ -30,6 +30,7 @@ final class SpeculativeWrite {
   private static final Logger LOG = LoggerFactory.getLogger(SpeculativeWrite.class);
   private static final int MOST_ATTEMPTS = 8;
   private static final int SLOW_FACTOR = 5;
+  private static final int LAST_LATER_BY = 6;
   private static final String NO_PIPELINE = "Unable to create new block";
   private static final Duration UNTIL_A_ZONE_IS_MISSED = Duration.ofSeconds(10);
 
@@ -151,6 +152,11 @@ final class SpeculativeWrite {
   private Future<Boolean> awaitAny(CompletionService<Boolean> attempts, Patience patience)
       throws InterruptedException {
     long slow = SLOW_FACTOR * usualMillis.get();
+    if (pipelines.size() == MOST_ATTEMPTS - 1) {
+      // Spent sooner, the last attempt would meet the same silent DataNodes as all before it.
+      return attempts.poll(
+          Math.max(slow, LAST_LATER_BY * patience.fullMillis()), TimeUnit.MILLISECONDS);
+    }
     long full = Math.max(slow, patience.fullMillis());
     long doubled = patience.firstMillis() << Math.min(pipelines.size() - 1, MOST_ATTEMPTS);
     long early = Math.min(full, Math.max(slow, doubled));

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
-import org.apache.hadoop.hdfs.server.blockmanagement.BlockPlacementPolicyRackFaultTolerant;
+import org.apache.hadoop.hdfs.server.datanode.DataNodeTestUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,8 +28,7 @@ class ZonesIT {
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
     Configuration settings = new HdfsConfiguration();
-    settings.set(
-        "dfs.block.replicator.classname", BlockPlacementPolicyRackFaultTolerant.class.getName());
+    settings.set("dfs.block.replicator.classname", ZonePlacement.class.getName());
     settings.setInt("dfs.namenode.stale.datanode.interval", 3000);
     settings.setBoolean("dfs.namenode.avoid.write.stale.datanode", true);
     // As the launcher sets it. A block is not counted as lost while a copy of it is awaited.
@@ -64,6 +63,19 @@ class ZonesIT {
     }
     assertThat(zones).containsExactly("/a", "/a", "/a");
     assertThat(storage.secure("state/file")).isFalse();
+  }
+
+  @Test
+  void aZoneGetsNoReplicaFromTheMomentThatItIsStale() throws Exception {
+    var nameNode = hdfs.cluster.getNamesystem(0).getBlockManager().getDatanodeManager();
+    var silent = hdfs.cluster.getDataNodes().get(4);
+    DataNodeTestUtils.setHeartbeatsDisabledForTests(silent, true);
+    // A heartbeat that was on its way has arrived once the DataNode is stale.
+    while (!nameNode.getDatanode(silent.getDatanodeId()).isStale(3000)) {
+      Thread.sleep(10);
+    }
+
+    assertThat(write("input/file")).contains("/a", "/b").doesNotContain("/c");
   }
 
   @Test

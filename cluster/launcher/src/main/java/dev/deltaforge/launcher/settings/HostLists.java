@@ -38,9 +38,7 @@ public record HostLists(Path zones, Path retired) {
         : settings
             .set("net.topology.node.switch.mapping.impl", "dev.deltaforge.hdfs.ZoneMapping")
             .set("deltaforge.zones", zones)
-            .set(
-                "dfs.block.replicator.classname",
-                "org.apache.hadoop.hdfs.server.blockmanagement.BlockPlacementPolicyRackFaultTolerant")
+            .set("dfs.block.replicator.classname", "dev.deltaforge.hdfs.ZonePlacement")
             .set("dfs.namenode.reject-unresolved-dn-topology-mapping", true);
   }
 }
