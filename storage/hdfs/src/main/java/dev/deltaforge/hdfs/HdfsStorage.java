@@ -18,6 +18,8 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -302,7 +304,19 @@ final class HdfsStorage implements FolderStorage {
 
   @Override
   public List<Set<String>> holders(List<FilePosition> positions) {
-    return calls.each(positions, this::holders);
+    // The uploads of a burst share packs, so each file is located once.
+    Map<String, LongSummaryStatistics> spans =
+        positions.stream()
+            .collect(
+                Collectors.groupingBy(
+                    FilePosition::path, Collectors.summarizingLong(FilePosition::position)));
+    Map<String, List<LocatedBlock>> blocks =
+        calls
+            .each(
+                List.copyOf(spans.keySet()), path -> Map.entry(path, locate(path, spans.get(path))))
+            .stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    return positions.stream().map(it -> holdersAt(it.position(), blocks.get(it.path()))).toList();
   }
 
   @Override
@@ -423,14 +437,15 @@ final class HdfsStorage implements FolderStorage {
     }
   }
 
-  private Set<String> holders(FilePosition position) {
-    return hdfs
-        .call(
-            "locate",
-            position.path(),
-            List.<LocatedBlock>of(),
-            () -> hdfs.blocks(position.path(), position.position(), 1))
-        .stream()
+  private List<LocatedBlock> locate(String path, LongSummaryStatistics span) {
+    long length = span.getMax() - span.getMin() + 1;
+    return hdfs.call("locate", path, List.of(), () -> hdfs.blocks(path, span.getMin(), length));
+  }
+
+  private static Set<String> holdersAt(long position, List<LocatedBlock> blocks) {
+    return blocks.stream()
+        .filter(it -> it.getStartOffset() <= position)
+        .filter(it -> position < it.getStartOffset() + it.getBlockSize())
         .flatMap(block -> Stream.of(block.getLocations()))
         .flatMap(holder -> Stream.of(holder.getHostName(), holder.getIpAddr()))
         .collect(Collectors.toSet());

@@ -112,7 +112,7 @@ final class SyncedFile {
   void finish() throws IOException {
     close();
     hdfs.owner().bequeath(hdfs, path);
-    if (!Folders.isDerived(path)) {
+    if (!Folders.isDerived(path) && out.getPos() > 0) {
       awaitReplicas();
     }
     if (!hdfs.isJournalled(failoversBefore, path, this::isWhole)) {
