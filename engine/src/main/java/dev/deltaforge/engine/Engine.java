@@ -338,7 +338,8 @@ public final class Engine {
             || !new RunSize(store, runner)
                 .fits(batches.stream().mapToLong(Batch::recordBytes).sum());
     NextVersion next = claimAfter(head, mayHaveSlices ? store.resumeDraft(head) : Optional.empty());
-    try (next) {
+    try (next;
+        var unused = new WarmUpRuns(run, head, batches).startIfWorthwhile()) {
       // A run gives way only once, or overlapping processes could end each other's runs for ever.
       if (head.number() != lostAfter && (!hasPublished || isLarge(batches, choice))) {
         next.allowAbandoning();
