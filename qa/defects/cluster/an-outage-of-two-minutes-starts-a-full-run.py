@@ -10,7 +10,7 @@ import urllib.request
 from common import attempt, broken, df, verdict
 from cluster_stress_lib import Cluster, pages, say
 
-c = Cluster("c", "--workers", "1", "--partitions", "2", "--every", "off", "--serve-option=--standby=false")
+c = Cluster("c", "--workers", "1", "--partitions", "2", "--every", "off")
 described = open("c/cluster.toml").read()
 # Its ports were chosen for five, but this script has a network of its own.
 open("c/cluster.toml", "w").write(described.replace("127.0.0.1*5", "127.0.0.1*8"))

@@ -32,6 +32,7 @@ import dev.deltaforge.server.routes.VersionRoutes;
 import dev.deltaforge.server.schedule.EngineWork;
 import dev.deltaforge.server.schedule.ExecutorWatchdog;
 import dev.deltaforge.server.schedule.FailedRuns;
+import dev.deltaforge.server.schedule.FollowerWarmer;
 import dev.deltaforge.server.schedule.RepairRequester;
 import dev.deltaforge.server.schedule.Scheduler;
 import dev.deltaforge.server.schedule.Signal;
@@ -88,6 +89,7 @@ public final class Server implements AutoCloseable {
   private final ServerUploads uploads;
   private final List<Route> routes;
   private final Listener listener;
+  private final FollowerWarmer warmer;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /** Starts listening, and then joins the election. The server closes {@code election}. */
@@ -140,6 +142,7 @@ public final class Server implements AutoCloseable {
     // Only now, since a server that fails to start must change nothing.
     retention.trySave();
     uploads.start();
+    warmer = new FollowerWarmer(store, election, wakeUp);
     owners.join(listener.url());
     var watchdog = new ExecutorWatchdog(() -> election.members().size() > 1, System::nanoTime);
     election.join(
@@ -198,6 +201,7 @@ public final class Server implements AutoCloseable {
     listener.close();
     uploads.close();
     repairs.close();
+    warmer.close();
     head.close();
     tables.close();
   }

@@ -68,8 +68,23 @@ class ElectionIT extends ServerCase {
     assertThat(Rig.raw(first, "GET /metrics").body()).contains("deltaforge_runs_seconds");
     assertThat(Rig.raw(second, "GET /metrics").body()).doesNotContain("deltaforge_runs_seconds");
     assertThat(secondElection.members())
-        .containsExactly(
-            new Candidate(first.url(), true, false), new Candidate(second.url(), false, false));
+        .containsExactly(new Candidate(first.url(), true), new Candidate(second.url(), false));
+  }
+
+  @Test
+  void aFollowerReadsANewVersionThoughNobodyAsksIt() throws Exception {
+    var reads = new AtomicInteger();
+    rig.onStorage =
+        method -> {
+          if (Arrays.toString(new Throwable().getStackTrace()).contains("FollowerWarmer")
+              && method.equals("open")) {
+            reads.incrementAndGet();
+          }
+        };
+
+    Rig.client(first).run("auto");
+
+    await(() -> reads.get() > 0);
   }
 
   @Test

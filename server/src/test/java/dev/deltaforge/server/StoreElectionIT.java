@@ -11,7 +11,6 @@ import dev.deltaforge.protocol.RunStatus;
 import dev.deltaforge.server.election.Activity;
 import dev.deltaforge.server.election.Leader;
 import dev.deltaforge.server.election.LeaderRequest;
-import dev.deltaforge.server.election.Readiness;
 import dev.deltaforge.server.election.StoreElection;
 import dev.deltaforge.server.http.AccessCheck.Tokens;
 import dev.deltaforge.server.http.AccessRole;
@@ -214,16 +213,14 @@ class StoreElectionIT {
   }
 
   @Test
-  void theReadiestFollowerTakesOverFromALeaderThatResigns() throws Exception {
+  void theOldestFollowerTakesOverFromALeaderThatResigns() throws Exception {
     Node third = new Node("third", "store", "secret");
-    await(third.election::isBehindAnother);
-    third.election.declare(Readiness.WARM);
-    await(() -> third.election.isNextInLine() && second.election.isBehindAnother());
+    await(() -> second.election.isNextInLine() && third.election.isBehindAnother());
 
     first.election.resign();
 
-    await(third.election::leads);
-    assertThat(terms).containsExactly("first", "third");
+    await(second.election::leads);
+    assertThat(terms).containsExactly("first", "second");
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +55,6 @@ final class Candidacy {
   private final Member self;
   private final OtherServers peers;
   private final Terms terms;
-  private final Supplier<Readiness> readiness;
   private final BooleanSupplier isBusy;
   private final WriteProbe writes;
   private volatile boolean wantsListing = true;
@@ -75,12 +73,7 @@ final class Candidacy {
   private boolean hasSeenOthers;
 
   Candidacy(
-      ElectionFolder folder,
-      Member self,
-      OtherServers peers,
-      Terms terms,
-      Supplier<Readiness> readiness,
-      BooleanSupplier isBusy) {
+      ElectionFolder folder, Member self, OtherServers peers, Terms terms, BooleanSupplier isBusy) {
     this.isBusy = isBusy;
     writes =
         new WriteProbe(
@@ -92,7 +85,6 @@ final class Candidacy {
     this.self = self;
     this.peers = peers;
     this.terms = terms;
-    this.readiness = readiness;
   }
 
   /** Has the next step list the folder. Any thread may call it. */
@@ -178,7 +170,7 @@ final class Candidacy {
       sinceChallenge.stop();
       sinceVacancy.stop();
     }
-    Duration turn = TURN.multipliedBy(peers.aheadOf(readiness.get()));
+    Duration turn = TURN.multipliedBy(peers.aheadOf(terms.hasJustLost()));
     if (isVacant()) {
       sinceVacancy.startIfStopped();
       if (sinceVacancy.elapsed().compareTo(turn) >= 0) {

@@ -1,8 +1,4 @@
 package dev.deltaforge.server.election;
 
-/**
- * A server that takes part in the election.
- *
- * @param standby whether it is a follower that holds warm executors
- */
-public record Candidate(String url, boolean leader, boolean standby) {}
+/** A server that takes part in the election. */
+public record Candidate(String url, boolean leader) {}

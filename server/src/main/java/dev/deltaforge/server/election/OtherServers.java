@@ -61,14 +61,15 @@ final class OtherServers implements AutoCloseable {
   }
 
   /**
-   * Returns how many followers should take over sooner than this server: the readier, then by id.
+   * Returns how many followers should take over sooner than this server: by id, but one that has
+   * just lost the lead comes last.
    */
-  long aheadOf(Readiness readiness) {
+  long aheadOf(boolean hasJustLost) {
     return live()
         .filter(peer -> peer.status().activity() == null && !peer.status().lacksStorage())
         .filter(
             peer -> {
-              int order = peer.status().readiness().compareTo(readiness);
+              int order = Boolean.compare(peer.status().hasJustLost(), hasJustLost);
               return order < 0 || (order == 0 && peer.member().id().compareTo(self) < 0);
             })
         .count();

@@ -9,6 +9,7 @@ package dev.deltaforge.server.election;
  * @param lastLed the last term in which it led, or 0
  * @param lacksStorage whether its last call to the storage failed, or is overdue
  * @param missesLeader whether the leader of that term has lately been silent toward it
+ * @param hasJustLost whether it has just lost the lead
  * @param queued how many of its uploads wait to be read
  * @param workSeconds how long its run or build has taken so far
  * @param activity null unless it leads
@@ -20,13 +21,12 @@ record PeerStatus(
     long lastLed,
     boolean lacksStorage,
     boolean missesLeader,
-    Readiness readiness,
+    boolean hasJustLost,
     int uploads,
     int queued,
     long workSeconds,
     Activity activity) {
-  static final PeerStatus UNKNOWN =
-      new PeerStatus(0, 0, 0, 0, false, false, Readiness.COLD, 0, 0, 0, null);
+  static final PeerStatus UNKNOWN = new PeerStatus(0, 0, 0, 0, false, false, false, 0, 0, 0, null);
 
   boolean leadsIn(long current) {
     return activity != null && lastLed == current;

@@ -75,7 +75,7 @@ public final class SingleServerElection implements Election {
 
   @Override
   public List<Candidate> members() {
-    return leads() ? List.of(new Candidate(url, true, false)) : List.of();
+    return leads() ? List.of(new Candidate(url, true)) : List.of();
   }
 
   @Override

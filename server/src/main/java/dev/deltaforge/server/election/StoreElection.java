@@ -59,7 +59,6 @@ public final class StoreElection implements Election {
   private volatile Thread stepping;
   private volatile Supplier<Leader> leaders;
   private volatile Runnable listener = () -> {};
-  private volatile Readiness readiness = Readiness.COLD;
   private volatile Activity announced = Activity.NONE;
   private volatile boolean closed;
   private boolean hasWithdrawn;
@@ -75,7 +74,7 @@ public final class StoreElection implements Election {
   public void join(String url, Peers transport, Supplier<Leader> term) {
     leaders = term;
     self = new Member(id, url);
-    candidacy = new Candidacy(folder, self, peers, terms, this::readiness, this::isBusy);
+    candidacy = new Candidacy(folder, self, peers, terms, this::isBusy);
     channel.open(transport);
     channel.serve(Peer.TOPIC, PeerStatus.class, this::exchange);
     channel.serve(RequestForwarder.TOPIC, Call.class, this::execute);
@@ -246,20 +245,12 @@ public final class StoreElection implements Election {
 
   /** Returns whether another follower would take over sooner. */
   public boolean isBehindAnother() {
-    return !leads() && peers.aheadOf(readiness()) > 0;
+    return !leads() && peers.aheadOf(terms.hasJustLost()) > 0;
   }
 
   /** Ends this server's term, if it leads. */
   public void resign() {
     terms.own().leader().ifPresent(leader -> leader.resignation().complete(null));
-  }
-
-  /** Tells all the servers how well this one could take over. */
-  public void declare(Readiness newReadiness) {
-    if (readiness != newReadiness) {
-      readiness = newReadiness;
-      peers.live().forEach(Peer::tell);
-    }
   }
 
   @Override
@@ -300,16 +291,11 @@ public final class StoreElection implements Election {
   }
 
   private Candidate candidate(Member member, PeerStatus status) {
-    boolean leads = status.leadsIn(terms.current());
-    return new Candidate(member.url(), leads, !leads && status.readiness() == Readiness.WARM);
+    return new Candidate(member.url(), status.leadsIn(terms.current()));
   }
 
   private boolean isBusy() {
     return uploads() > 0 || announced.workSeconds(Instant.now()) > 0;
-  }
-
-  private Readiness readiness() {
-    return terms.hasJustLost() ? Readiness.DOUBTFUL : readiness;
   }
 
   private PeerStatus status() {
@@ -324,7 +310,7 @@ public final class StoreElection implements Election {
           own.term(),
           lacksStorage,
           candidacy != null && candidacy.missesLeader(),
-          readiness(),
+          terms.hasJustLost(),
           uploads.get(),
           queued.get(),
           announced.workSeconds(Instant.now()),
