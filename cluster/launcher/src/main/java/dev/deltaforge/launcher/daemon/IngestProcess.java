@@ -29,6 +29,12 @@ final class IngestProcess extends Program {
   /** Says which release was started, and on which store. */
   private static final String STARTED = "STARTED";
 
+  /**
+   * It starts with its whole heap, whichever the operator sets. From 256 MB, a chunk of pages
+   * overflowed the survivor space, and full collections took a tenth of the time.
+   */
+  private static final String ON_ONE_CORE = "-XX:+UseSerialGC -XX:InitialRAMPercentage=100";
+
   /** Only the loops over bytes repay a second compilation, since each process has few requests. */
   private static final String FEW_COMPILATIONS =
       "-XX:Tier4InvocationThreshold=50000 -XX:Tier4MinInvocationThreshold=6000"
@@ -62,8 +68,8 @@ final class IngestProcess extends Program {
             .orElse(daemon);
     JavaCommand ingest =
         JavaCommand.onSpark(cluster, daemon)
-            .tuned(cores == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC")
-            .tuned("-Xms256m -Xmx%sg -XX:ActiveProcessorCount=%s".formatted(cores, cores))
+            .tuned(cores == 1 ? ON_ONE_CORE : "-XX:+UseParallelGC -Xms256m")
+            .tuned("-Xmx%sg -XX:ActiveProcessorCount=%s".formatted(cores, cores))
             .tuned(FEW_COMPILATIONS)
             .tuned(EARLY_COMPILATION)
             .environment("HADOOP_CONF_DIR", conf)
