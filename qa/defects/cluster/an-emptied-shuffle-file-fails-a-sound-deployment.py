@@ -5,7 +5,7 @@ Here a finished map task's shuffle file loses its contents. The control flips a 
 from common import *
 import re, time, urllib.request
 
-os.environ["DELTAFORGE_JAVA_OPTS"] = "-Xmx1g -XX:ActiveProcessorCount=2 -Dspark.deltaforge.shuffle.driverBytes=0 " + os.environ.get("MORE_OPTS", "")  # As for over 16 MiB.
+os.environ["DELTAFORGE_JAVA_OPTS"] = "-Xmx1g -XX:ActiveProcessorCount=2 -Dspark.deltaforge.preferredWorkers.runBytes=1 " + os.environ.get("MORE_OPTS", "")  # As for over 16 MiB.
 os.environ["SPARK_LOCAL_DIRS"] = f"{WORK}/shuffle"
 ROWS = 100_000
 build("Revenue", """record Sale(long id, String shop, long cents, String note) {} record Total(String shop, long sales, long cents) {}

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A Spark master that takes over numbers new executors from the highest that is alive, so it gives out the ids of dead executors again. The shuffle plug-in
 remembers an id as "departed" for good, so every output of the healthy new executors counts as lost, and is made again until the stage has had 50 attempts.
-Runs then stall and fail, long after all faults have ended. The control has the same kills, one after another, and the same short pauses. driverBytes=0 makes a small run use Spark's
+Runs then stall and fail, long after all faults have ended. The control has the same kills, one after another, and the same short pauses. runBytes=1 makes a small run use Spark's
 shuffle, as any stage that sends over 16 MiB does. About 3 minutes."""
 from common import *
 import http.client, signal, time, urllib.parse
@@ -64,7 +64,7 @@ def trial(together):
     return None if status == 200 else f"{status or 'no answer in 60 s'} {text[:400] if status else ''}"
 
 
-STORE, SERVERS = up("--workers", "3", "--every", "off", "--partitions", "6", "--set", "spark.deltaforge.shuffle.driverBytes=0")
+STORE, SERVERS = up("--workers", "3", "--every", "off", "--partitions", "6", "--set", "spark.deltaforge.preferredWorkers.runBytes=1")
 page = lambda n: dict(url=f"http://site{n % 300}.com/{n}", html=f"word{n} " + "".join(f'<a href="http://site{(n * k) % 300}.com/{k}">x{k}</a>' for k in range(20)))
 df("submit", "http://" + SERVERS[0], write("pages.jsonl", map(page, range(3000))))
 df("run", "http://" + SERVERS[0])

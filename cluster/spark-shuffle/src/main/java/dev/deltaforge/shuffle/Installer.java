@@ -17,7 +17,7 @@ public final class Installer implements ShufflePlugin {
     conf.set("spark.shuffle.manager", ReplicatedShuffleManager.class.getName());
     conf.set("spark.shuffle.sort.io.plugin.class", ReplicatedShuffleIo.class.getName());
     conf.setIfMissing(Replication.AFTER, "20s");
-    conf.setIfMissing(Replication.ABOVE, "32m");
+    conf.setIfMissing(Replication.ABOVE, "8m");
 
     // Slowness must not look like death. The failure detector gives up silent executors, and they
     // give up silent links, sooner than this if little is at stake.

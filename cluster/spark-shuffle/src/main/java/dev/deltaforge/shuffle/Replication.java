@@ -19,19 +19,12 @@ record Replication(Duration after, long aboveBytes, int gridShards) {
   static final String AFTER = "spark.deltaforge.shuffle.replicateAfter";
   static final String ABOVE = "spark.deltaforge.shuffle.replicateAbove";
 
-  /**
-   * In a run that has several waves or leaves the preferred workers, a slow worker takes task after
-   * task, and no warm cache is lost when a speculative attempt takes one away.
-   */
-  private static final int LARGE_RUN_DIVISOR = 4;
-
   /** Returns the rule for a task, from what its job says of its run. */
   static Replication of(SparkConf conf, TaskContext task) {
     long runMillis = Long.parseLong(task.getLocalProperty(RunnerState.WORKFLOW_MILLIS));
-    boolean isLarge = Boolean.parseBoolean(task.getLocalProperty(RunnerState.WORKFLOW_IS_LARGE));
     return new Replication(
         Duration.ofMillis(conf.getTimeAsMs(AFTER) - runMillis),
-        conf.getSizeAsBytes(ABOVE) / (isLarge ? LARGE_RUN_DIVISOR : 1),
+        conf.getSizeAsBytes(ABOVE),
         Integer.parseInt(task.getLocalProperty(RunnerState.GRID_SHARDS)));
   }
 

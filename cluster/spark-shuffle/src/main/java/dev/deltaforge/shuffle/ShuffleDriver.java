@@ -56,13 +56,12 @@ final class ShuffleDriver implements DriverPlugin {
       return Utils.serialize(health.ring().keepersOf(question.executor(), runner.excluded()));
     }
     Heartbeat.Beat beat = (Heartbeat.Beat) message;
-    Duration backoff = health.heard(beat.executor(), beat.isBusy());
+    health.heard(beat.executor());
     // Twice the driver's, whose verdict on a frozen peer should come first.
     Duration timeout = FailureDetector.timeout(runner.oldestWorkflow()).multipliedBy(2);
     return Utils.serialize(
         new Heartbeat.Answer(
             timeout,
-            backoff,
             shuffles == null ? List.of() : shuffles.dropped(beat.shuffles()),
             health.ring().relaysOf(beat.executor(), runner.excluded()),
             health.ring().departed(beat.awaited())));

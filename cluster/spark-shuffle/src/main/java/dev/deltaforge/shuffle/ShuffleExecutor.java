@@ -9,7 +9,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.apache.spark.TaskFailedReason;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.util.Utils;
@@ -55,17 +54,6 @@ final class ShuffleExecutor implements ExecutorPlugin {
   @Override
   public void onTaskStart() {
     TASK_START_NANOS.set(System.nanoTime());
-    heartbeat.taskStarted();
-  }
-
-  @Override
-  public void onTaskSucceeded() {
-    heartbeat.taskEnded();
-  }
-
-  @Override
-  public void onTaskFailed(TaskFailedReason reason) {
-    heartbeat.taskEnded();
   }
 
   @Override

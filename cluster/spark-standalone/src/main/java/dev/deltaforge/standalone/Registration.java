@@ -4,9 +4,7 @@ import dev.deltaforge.spark.spi.ClusterManager;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import org.apache.spark.SparkContext;
 import org.apache.spark.deploy.DeployMessages.MasterStateResponse;
 import org.apache.spark.deploy.DeployMessages.UnregisterApplication;
@@ -33,7 +31,6 @@ final class Registration {
 
   private final SparkContext spark;
   private final ClusterManager.Listener runner;
-  private volatile boolean hasBeenListed;
   private volatile boolean hasLed;
 
   Registration(SparkContext spark, ClusterManager.Listener runner) {
@@ -80,10 +77,6 @@ final class Registration {
       if (runner.leads()) {
         endOtherApplications(master, state);
       }
-      if (!hasBeenListed || !runner.hasExecutors()) {
-        announceWorkers(state);
-      }
-      hasBeenListed = true;
       runner.clusterHas(
           Arrays.stream(state.workers()).filter(WorkerInfo::isAlive).mapToInt(this::coresOn).sum());
     } catch (Exception e) {
@@ -112,19 +105,6 @@ final class Registration {
       master.send(new UnregisterApplication(id));
     }
     hasLed = true;
-  }
-
-  /** Tells the runner which workers will come, unless that depends on the master's choice. */
-  private void announceWorkers(MasterStateResponse state) {
-    List<WorkerInfo> alive = Arrays.stream(state.workers()).filter(WorkerInfo::isAlive).toList();
-    Map<String, Integer> coresByHost =
-        alive.stream().collect(Collectors.toMap(WorkerInfo::host, this::coresOn, Integer::sum));
-    boolean allWillCome =
-        coresByHost.size() == alive.size()
-            && !spark.conf().contains("spark.cores.max")
-            && (hasOneExecutorPerWorker() || !spark.conf().contains("spark.executor.cores"))
-            && Arrays.stream(state.activeApps()).allMatch(this::displaces);
-    runner.expect(allWillCome ? coresByHost : Map.of());
   }
 
   private int coresOn(WorkerInfo worker) {

@@ -63,7 +63,7 @@ class OwnSparkIT {
   void buildsRefreshesAndVerifiesWithTheSameDigestsAsOneMachine(String release) throws Exception {
     try (TeamCluster team = new TeamCluster(folder.resolve(release))) {
       String url = team.startStandalone(useSpark(release), hdfs.hadoopConf);
-      use(team, "spark.deltaforge.shuffle.driverBytes 0");
+      use(team, "spark.deltaforge.preferredWorkers.runBytes 1");
       String store = "hdfs://team/stores/" + release;
       Crawl.init(product, store);
 
@@ -117,7 +117,7 @@ class OwnSparkIT {
   void shufflePluginRunsOnItsOwnReleaseAndRefusesTheOthers() throws Exception {
     try (TeamCluster team = new TeamCluster(folder.resolve("plug-in"))) {
       String url = team.startStandalone(useSpark("4.3.0"), hdfs.hadoopConf);
-      use(team, "spark.deltaforge.shufflePlugin true", "spark.deltaforge.shuffle.driverBytes 0");
+      use(team, "spark.deltaforge.shufflePlugin true", "spark.deltaforge.preferredWorkers.runBytes 1");
       Path store = folder.resolve("crawl/store");
 
       JsonNode verified = product.run("verify", store, "--spark", url).json();

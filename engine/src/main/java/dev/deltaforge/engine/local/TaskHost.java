@@ -59,6 +59,12 @@ public final class TaskHost implements AutoCloseable {
     return new TaskHost(cached, originals, affordable, taskShareOfHeap() / affordable, lookupCache);
   }
 
+  /** Returns one whose tasks share so much memory, for a process that has other work too. */
+  public static TaskHost within(
+      long bytes, FileIO cached, FileIO originals, int threads, BlockCache lookupCache) {
+    return new TaskHost(cached, originals, threads, bytes / threads, lookupCache);
+  }
+
   /** Returns for how many of so many threads this process's heap has room. */
   public static int affordable(int threads) {
     return (int) Math.max(1, Math.min(threads, taskShareOfHeap() / LEAST_TASK_MEMORY));
@@ -73,7 +79,7 @@ public final class TaskHost implements AutoCloseable {
     return (int) Math.min(partitions, shards);
   }
 
-  void useScratch(Path folder) {
+  public void useScratch(Path folder) {
     scratch = folder;
   }
 

@@ -1,7 +1,6 @@
 package dev.deltaforge.engine.run;
 
 import dev.deltaforge.engine.cost.MapWork;
-import dev.deltaforge.engine.cost.SlowHosts;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.MapShare;
 import dev.deltaforge.engine.input.OrderSweep;
@@ -115,9 +114,7 @@ final class StageScheduler implements AutoCloseable {
         pending.share().isPresent() && !choice.isFull()
             ? guard.costs().resized(totals.mapped()).savedIn(withDependencies(next))
             : guard.recordCosts(withDependencies(next), choice, totals);
-    if (choice.isFull()) {
-      measured = SlowHosts.rate(measured, workflow.paces());
-    } else if (!guard.hasFannedOut(totals)) {
+    if (!choice.isFull() && !guard.hasFannedOut(totals)) {
       measured = Parallelism.recordForecast(measured, pending, totals, tasks.thresholds());
     }
     return new RunResult(start, measured, choice, totals, workflow.counts());

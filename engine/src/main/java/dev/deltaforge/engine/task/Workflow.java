@@ -3,7 +3,6 @@ package dev.deltaforge.engine.task;
 import dev.deltaforge.protocol.TaskCounts;
 import java.io.Serializable;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Stages in ascending order, with the blocks that earlier ones sent to later ones: the equivalent
@@ -27,14 +26,6 @@ public interface Workflow extends AutoCloseable {
 
   /** Returns how far it has come, without waiting. Any thread may ask, also after it is closed. */
   WorkflowStatus status();
-
-  /**
-   * Returns the time of each host's tasks as a multiple of the usual time, or nothing unless all
-   * hosts had an equal part in the work.
-   */
-  default Map<String, Double> paces() {
-    return Map.of();
-  }
 
   /**
    * Returns whether two attempts of one task have finished with results that say that they sent

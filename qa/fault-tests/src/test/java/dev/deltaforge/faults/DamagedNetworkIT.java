@@ -31,10 +31,9 @@ class DamagedNetworkIT {
     buildAndVerify("shuffle.replicateAfter=0s");
   }
 
-  /** Only a run that leaves the preferred workers, or has several waves, takes the grid. */
   @Test
   void soTheyDoOnTheGrid() {
-    buildAndVerify("shuffle.gridAbove=2", "preferredWorkers=1", "preferredWorkers.runBytes=1k");
+    buildAndVerify("shuffle.gridAbove=2");
   }
 
   private void buildAndVerify(String... settings) {
@@ -56,7 +55,7 @@ class DamagedNetworkIT {
             "--share=0.4",
             "--period=3600",
             "--set=spark.speculation=false",
-            "--set=spark.deltaforge.shuffle.driverBytes=0");
+            "--set=spark.deltaforge.preferredWorkers.runBytes=1");
     Stream<String> options = Stream.of(settings).map("--set=spark.deltaforge."::concat);
     String report = Shell.run(Stream.concat(command, options).toArray());
     System.out.print(report);

@@ -78,7 +78,10 @@ final class IngestProcess extends Program {
             .arguments("--servers", String.join(",", ClientAccess.servers(cluster)))
             .arguments("--host", daemon.host(), "--port", daemon.port("http"))
             .environment("DELTAFORGE_CACHE_DIR", cluster.scratch(executors).resolve("cache"))
-            .arguments("--task-port", daemon.port("tasks"), "--threads", cores);
+            .arguments("--threads", cores);
+    if (!"executors".equals(cluster.description().settings().get("spark.deltaforge.workers"))) {
+      ingest.arguments("--task-port", daemon.port("tasks"));
+    }
     Optional.ofNullable(cluster.topology().zoneByHost().get(daemon.host()))
         .ifPresent(zone -> ingest.arguments("--zone", zone));
     mibOf("spark.deltaforge.cache.size")

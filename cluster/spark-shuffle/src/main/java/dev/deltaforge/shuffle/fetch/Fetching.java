@@ -118,11 +118,6 @@ public final class Fetching implements AutoCloseable {
     return new TaskKilledException("interrupted");
   }
 
-  /** Returns whether a peer owes this executor an answer, for a task or for a relayed fetch. */
-  public boolean awaitsAnswers() {
-    return links.areOwedAnswers();
-  }
-
   /** Notes that so much time has passed, and ends the links that have owed an answer too long. */
   public void listened(Duration time, Duration timeout) {
     links.listened(time, timeout);

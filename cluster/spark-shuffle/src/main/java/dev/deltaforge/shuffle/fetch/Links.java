@@ -62,10 +62,6 @@ final class Links implements TransportClientBootstrap {
     }
   }
 
-  boolean areOwedAnswers() {
-    return links.stream().anyMatch(link -> link.client.getHandler().hasOutstandingRequests());
-  }
-
   /** Returns whether a byte has come from that address in the last second. */
   boolean isReceivingFrom(SocketAddress peer) {
     long now = System.nanoTime();

@@ -1,21 +1,16 @@
 package dev.deltaforge.shuffle.health;
 
-import static java.util.function.Predicate.not;
-
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Tells a dead executor from a slow one, by how long it has been silent. Thread-safe.
  *
  * <p>To give an executor up costs about as much time as the work in progress has taken, since its
  * part is done again from the start. So the timeout grows with that work: a small run waits for
- * seconds, and a full run outlasts a long pause. Between runs it is given up too, so that its
- * substitutes can fill their caches before the next.
+ * seconds, and a full run outlasts a long pause.
  */
 public final class FailureDetector {
   private static final Duration LEAST_TIMEOUT = Duration.ofSeconds(5);
@@ -29,7 +24,7 @@ public final class FailureDetector {
 
   /**
    * How much longer than usual they may take if all are silent. The driver is then likely to be cut
-   * off, and without a standby it lets another server lead only once it has given them up.
+   * off, and it lets another server lead only once it has given them up.
    */
   private static final Duration GRACE_FOR_ALL = Duration.ofSeconds(15);
 
@@ -42,10 +37,7 @@ public final class FailureDetector {
   /** The timeout grows by the age of the work in progress, divided by this. */
   private static final int WORK_PER_TIMEOUT = 4;
 
-  /** An idle executor's silence counts from the end of its backoff, and is negative until then. */
   private final Map<String, Duration> byExecutor = new HashMap<>();
-
-  private final Set<String> backingOff = new HashSet<>();
 
   /** Returns the timeout for a silence that began after so much work. */
   public static Duration timeout(Duration work) {
@@ -56,18 +48,10 @@ public final class FailureDetector {
 
   public synchronized void heard(String executor) {
     byExecutor.put(executor, Duration.ZERO);
-    backingOff.remove(executor);
-  }
-
-  /** Notes that an executor, which has just been heard, may be silent for so long. */
-  synchronized void backsOff(String executor, Duration time) {
-    byExecutor.put(executor, time.negated());
-    backingOff.add(executor);
   }
 
   public synchronized void forget(String executor) {
     byExecutor.remove(executor);
-    backingOff.remove(executor);
   }
 
   /** Notes that the driver has listened for so long. Its own pauses must not count. */
@@ -81,11 +65,10 @@ public final class FailureDetector {
    * @param work how long the oldest work in progress has taken; zero if nothing waits
    */
   public synchronized List<String> overdue(Duration work) {
-    // If most are silent, the fault is likelier the driver's than theirs. Those that back off are
-    // no evidence either way.
-    long silent = dueAndSilentFor(LEAST_TIMEOUT.dividedBy(2)).size();
-    boolean hurried = 2 * silent <= byExecutor.size() - backingOff.size();
-    boolean cutOff = silent == byExecutor.size() - backingOff.size();
+    // If most are silent, the fault is likelier the driver's than theirs.
+    long silent = silentFor(LEAST_TIMEOUT.dividedBy(2)).size();
+    boolean hurried = 2 * silent <= byExecutor.size();
+    boolean cutOff = silent == byExecutor.size();
     return byExecutor.keySet().stream()
         .filter(
             executor -> {
@@ -102,27 +85,21 @@ public final class FailureDetector {
    * for them in turn. A wrong suspicion ends nothing, so it comes much sooner than a verdict.
    */
   public synchronized List<String> suspects(Duration work) {
-    List<String> silent = dueAndSilentFor(SUSPICIOUS);
-    return work.isZero()
-            || work.compareTo(SMALL_RUN) > 0
-            || 2 * silent.size() > byExecutor.size() - backingOff.size()
+    List<String> silent = silentFor(SUSPICIOUS);
+    return work.isZero() || work.compareTo(SMALL_RUN) > 0 || 2 * silent.size() > byExecutor.size()
         ? List.of()
         : silent;
   }
 
   /** Returns whether every executor is silent, each for so long that it alone would be given up. */
   public synchronized boolean isCutOff(Duration work) {
-    int due = byExecutor.size() - backingOff.size();
+    int due = byExecutor.size();
     return due > 1
         && due
-            == dueAndSilentFor(LEAST_TIMEOUT).stream()
+            == silentFor(LEAST_TIMEOUT).stream()
                 .map(byExecutor::get)
                 .filter(silence -> silence.compareTo(timeout(work.minus(silence))) > 0)
                 .count();
-  }
-
-  private List<String> dueAndSilentFor(Duration time) {
-    return silentFor(time).stream().filter(not(backingOff::contains)).toList();
   }
 
   /** Returns the executors that have been silent for longer than {@code time}. */

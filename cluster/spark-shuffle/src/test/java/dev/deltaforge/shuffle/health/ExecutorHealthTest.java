@@ -9,7 +9,6 @@ import dev.deltaforge.shuffle.fetch.ReplicaLocations;
 import dev.deltaforge.spark.placement.ExecutorRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +25,6 @@ import org.apache.spark.TaskState;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
-import org.apache.spark.scheduler.SparkListenerTaskStart;
 import org.apache.spark.scheduler.TaskInfo;
 import org.apache.spark.scheduler.TaskLocality;
 import org.apache.spark.scheduler.cluster.ExecutorInfo;
@@ -36,10 +34,9 @@ import scala.collection.immutable.List$;
 import scala.collection.immutable.Map$;
 
 class ExecutorHealthTest {
-  private static final long SMALL_RUN = 32 << 20;
 
   private Instant now = Instant.EPOCH;
-  private final ExecutorRegistry registry = new ExecutorRegistry(() -> now, 2000);
+  private final ExecutorRegistry registry = new ExecutorRegistry(() -> now);
   private final ExecutorHealth health = new ExecutorHealth(() -> now, registry);
 
   @Test
@@ -51,10 +48,9 @@ class ExecutorHealthTest {
 
     end("3", lostOn("2"));
     assertThat(registry.excluded()).containsExactlyInAnyOrder("1", "2");
-    assertThat(preferredWorkers(40)).contains("host3").doesNotContain("host1", "host2");
 
     now = now.plus(ExcludedExecutors.FIRST_TERM).plusSeconds(1);
-    assertThat(preferredWorkers(40)).contains("host1", "host2");
+    assertThat(registry.excluded()).isEmpty();
   }
 
   @Test
@@ -127,54 +123,6 @@ class ExecutorHealthTest {
     assertThat(registry.excluded()).contains("0").hasSize(3);
   }
 
-  @Test
-  void onlyIdleWorkersBackOffThatAreNeitherPreferredWorkersNorStandbys() {
-    join(994);
-    registry.limitPreferredWorkers(128, SMALL_RUN);
-    assertThat(resting(994)).isEmpty();
-
-    now = now.plus(IdleExecutors.IDLE_BEFORE).plusSeconds(1);
-    List<String> resting = resting(994);
-    assertThat(resting).hasSize(994 - 2 * 125);
-    assertThat(preferredWorkers(125)).noneMatch(host -> resting.contains(host.replace("host", "")));
-    assertThat(health.heard(resting.get(0), true)).isZero();
-
-    registry.workInProgress().began(this, true, true);
-    assertThat(resting(994)).isEmpty();
-  }
-
-  /** Spark tells an executor's plug-in nothing of an attempt that is killed before it starts. */
-  @Test
-  void aRestingExecutorThatIsSentATaskIsGivenUpOnlyOnceItsHeartbeatIsOverdue() {
-    join(10);
-    registry.limitPreferredWorkers(2, SMALL_RUN);
-    now = now.plus(IdleExecutors.IDLE_BEFORE).plusSeconds(1);
-    String silent = resting(10).get(0);
-    TaskInfo speculative = new TaskInfo(0, 0, 0, 0, 0, silent, "", TaskLocality.ANY(), true);
-    health.onTaskStart(new SparkListenerTaskStart(0, 0, speculative));
-
-    hearAllBut(silent, 10, IdleExecutors.BACKOFF.plusSeconds(1));
-    assertThat(health.detector().overdue(Duration.ofSeconds(1))).isEmpty();
-
-    hearAllBut(silent, 10, Duration.ofSeconds(5));
-    assertThat(health.detector().overdue(Duration.ofSeconds(1))).containsExactly(silent);
-  }
-
-  private void hearAllBut(String silent, int workers, Duration after) {
-    health.detector().listened(after);
-    IntStream.range(0, workers)
-        .mapToObj(String::valueOf)
-        .filter(executor -> !executor.equals(silent))
-        .forEach(executor -> health.heard(executor, false));
-  }
-
-  /** Has each executor send a heartbeat while it is idle, and returns those that may back off. */
-  private List<String> resting(int workers) {
-    List<String> all = IntStream.range(0, workers).mapToObj(String::valueOf).toList();
-    all.forEach(executor -> health.heard(executor, false));
-    return all.stream().filter(executor -> !health.heard(executor, false).isZero()).toList();
-  }
-
   private static TaskEndReason lostOn(String executor) {
     BlockManagerId holders =
         ReplicaLocations.encode(List.of(new Peer(executor, "host" + executor, 7)));
@@ -201,18 +149,13 @@ class ExecutorHealthTest {
             0, executor, new ExecutorInfo(host, cores, Map$.MODULE$.empty()));
     registry.onExecutorAdded(added);
     health.onExecutorAdded(added);
-    registry.introduce(executor, "/cache");
-    health.heard(executor, false);
+    registry.introduce(executor);
+    health.heard(executor);
   }
 
   private void leave(String executor) {
     var removed = new SparkListenerExecutorRemoved(0, executor, "killed");
     registry.onExecutorRemoved(removed);
     health.onExecutorRemoved(removed);
-  }
-
-  /** Returns each shard's host. */
-  private List<String> preferredWorkers(int shards) {
-    return registry.hosts(shards).stream().map(hosts -> hosts.get(0)).toList();
   }
 }

@@ -89,24 +89,6 @@ class FailureDetectorTest {
     assertThat(detector.overdue(ofMinutes(5))).isEmpty();
   }
 
-  @Test
-  void aRestIsNoSilenceButWhatFollowsItIs() {
-    detector.backsOff("idle", ofSeconds(14));
-    allBut(List.of(), ofSeconds(14));
-    assertThat(detector.overdue(ofSeconds(1))).isEmpty();
-
-    allBut(List.of(), ofSeconds(11));
-    assertThat(detector.overdue(Duration.ZERO)).containsExactly("idle");
-  }
-
-  @Test
-  void thoseThatRestDoNotProveThatTheDriverCanHear() {
-    List.of("v", "w", "x", "y", "z").forEach(idle -> detector.backsOff(idle, ofSeconds(14)));
-    allBut(List.of("a", "b"), ofSeconds(7));
-
-    assertThat(detector.overdue(ofSeconds(1))).isEmpty();
-  }
-
   private void allBut(List<String> silent, Duration time) {
     List<String> all = List.of("a", "b", "c");
     all.forEach(detector::heard);

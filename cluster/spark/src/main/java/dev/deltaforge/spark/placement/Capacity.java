@@ -4,31 +4,21 @@ import dev.deltaforge.engine.shuffle.Shards;
 import java.util.OptionalInt;
 
 /**
- * The cores of a cluster, and how many shards a run should have on them.
+ * The cores of a cluster, and how many shards work should have on them.
  *
- * <p>With 2,000 partitions, 994 cores and 128 of them on preferred workers, a small run has 125
- * shards, a large incremental one 667, and a full run 2,000.
+ * <p>With 2,000 partitions and 994 cores, a large incremental run has 667 shards, and a full run
+ * 2,000.
  *
- * @param coresHere those that have an executor, or will in a moment
- * @param coresKnown those that are here, and those of workers that have just left
- * @param preferredCores how many of those cache the saved state and do the small runs
- * @param smallRunBytes the most input that each of those cores maps before a run moves to other
- *     workers
+ * @param cores those that it has, or would ask for
+ * @param fewestCores how many of those even the smallest work gets
+ * @param smallRunBytes the most input that a shard of a small run maps
  */
-public record Capacity(int coresHere, int coresKnown, int preferredCores, long smallRunBytes) {
-  /**
-   * Above this much input for each core, a substitute's double share costs more than cold caches.
-   */
-  private static final long BIG_RUN_BYTES = 64L << 20;
+public record Capacity(int cores, int fewestCores, long smallRunBytes) {
+  /** With less input, a shard is not worth a task of its own in a later wave. */
+  private static final long WAVE_BYTES = 64L << 20;
 
-  /**
-   * A run that leaves the preferred workers gives each shard at least this fraction of a small
-   * run's limit.
-   */
+  /** Each shard gets at least this fraction of a small run's limit. */
   private static final int LEAST_WIDENING = 4;
-
-  /** Leaving the preferred workers must multiply the shards by this, to make up for cold caches. */
-  private static final double LEAST_GAIN = 1.5;
 
   /** More would even the work out little further, and the shuffle grows with their square. */
   private static final int MOST_SHARDS_PER_CORE = 8;
@@ -38,41 +28,19 @@ public record Capacity(int coresHere, int coresKnown, int preferredCores, long s
 
   private static final int SHARDS_AT_SCALE = 1024;
 
-  /** Returns how many shards a run should have for so much input. */
+  /** Returns how many shards work on so much input should have. */
   public int shards(long inputBytes, int partitions) {
-    if (!hasOtherWorkers(partitions)) {
-      boolean isBig = coresHere > 0 && inputBytes > BIG_RUN_BYTES * coresHere;
-      return Shards.fewest(isBig ? coresHere : coresKnown, partitions);
-    }
-    int preferred = Shards.fewest(preferredCores, partitions);
-    long worthwhile = Math.min(coresHere, LEAST_WIDENING * inputBytes / smallRunBytes);
-    int wide = inWaves(inputBytes, partitions).orElse(Shards.fewest((int) worthwhile, partitions));
-    return inputBytes > smallRunBytes * preferred && wide >= LEAST_GAIN * preferred
-        ? wide
-        : preferred;
-  }
-
-  /** Returns as {@link #shards}, but never leaves the preferred workers for other workers. */
-  public int preferredShards(long inputBytes, int partitions) {
-    return hasOtherWorkers(partitions)
-        ? Shards.fewest(preferredCores, partitions)
-        : shards(inputBytes, partitions);
-  }
-
-  /** Returns as {@link #shards}, for work that gains nothing from the caches. */
-  public int roamingShards(long inputBytes, int partitions) {
-    return inWaves(inputBytes, partitions).orElse(shards(inputBytes, partitions));
+    long worthwhile = Math.max(fewestCores, LEAST_WIDENING * inputBytes / smallRunBytes);
+    return inWaves(inputBytes, partitions)
+        .orElse(Shards.fewest((int) Math.min(cores, worthwhile), partitions));
   }
 
   /**
-   * Returns how many shards background work may have. A stage has no more tasks than shards, so the
-   * other cores stay free for runs: all the preferred workers' cores if those are at most half of
-   * the cores, and in any case a quarter. A single core cannot be shared.
+   * Returns how many shards background work may have. A stage has no more tasks than shards, so a
+   * quarter of the cores stay free for runs. A single core cannot be shared.
    */
-  public int backgroundShards(int partitions) {
-    int preferred = Shards.fewest(preferredCores, partitions);
-    int free = Math.max(2 * preferred <= coresHere ? preferred : 0, (coresHere + 3) / 4);
-    return Shards.fewest(coresHere - free, partitions);
+  public static int backgroundShards(int cores, int partitions) {
+    return Shards.fewest(cores - (cores + 3) / 4, partitions);
   }
 
   /**
@@ -80,17 +48,12 @@ public record Capacity(int coresHere, int coresKnown, int preferredCores, long s
    * task and fast cores do more than slow ones.
    */
   private OptionalInt inWaves(long inputBytes, int partitions) {
-    int wave = Shards.fewest(coresKnown, partitions);
-    long worthwhile = Math.min(MOST_SHARDS_PER_CORE, inputBytes / wave / BIG_RUN_BYTES);
+    int wave = Shards.fewest(cores, partitions);
+    long worthwhile = Math.min(MOST_SHARDS_PER_CORE, inputBytes / wave / WAVE_BYTES);
     long waves =
         Math.min(worthwhile, Math.max(MOST_SHARDS_PER_CORE_AT_SCALE, SHARDS_AT_SCALE / wave));
     return waves > 1
         ? OptionalInt.of((int) Math.min(partitions, wave * waves))
         : OptionalInt.empty();
-  }
-
-  /** Returns whether a large run can use more shards than the preferred workers have. */
-  boolean hasOtherWorkers(int partitions) {
-    return Shards.fewest(preferredCores, partitions) < Shards.fewest(coresKnown, partitions);
   }
 }

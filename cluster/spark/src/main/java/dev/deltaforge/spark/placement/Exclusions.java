@@ -14,6 +14,8 @@ import java.util.Map;
  * Thread-safe.
  */
 public final class Exclusions {
+  private static final Duration REMEMBERED = Duration.ofMinutes(5);
+
   private static final int LONGEST_CAUSE = 120;
 
   private record Term(String reason, Instant until) {}
@@ -64,8 +66,7 @@ public final class Exclusions {
       String sentence = cause.split("\\. |\\n", 2)[0];
       String reason =
           "lost its executor: " + sentence.substring(0, Math.min(LONGEST_CAUSE, sentence.length()));
-      Duration absence =
-          hostsByExecutor.containsValue(host) ? Duration.ZERO : WorkerMembership.GRACE;
+      Duration absence = hostsByExecutor.containsValue(host) ? Duration.ZERO : REMEMBERED;
       termsByHost.put(host, new Term(reason, clock.instant().plus(absence)));
     }
   }

@@ -84,17 +84,9 @@ public final class ExecutorDemand {
     }
   }
 
-  /**
-   * A small run may have put a task on a borrowed executor, and would have to repeat it. So this
-   * waits for a gap between runs, but not for ever.
-   */
   private boolean mayGiveBack() {
     Instant now = clock.instant();
-    if (registry.workInProgress().usesAnyWorker()) {
-      lastWanted = now;
-      return false;
-    }
-    Duration timeout = registry.workInProgress().isEmpty() ? idle : idle.multipliedBy(2);
-    return !now.isBefore(lastWanted.plus(timeout));
+    lastWanted = registry.workInProgress().isEmpty() ? lastWanted : now;
+    return !now.isBefore(lastWanted.plus(idle)) && registry.workInProgress().isEmpty();
   }
 }

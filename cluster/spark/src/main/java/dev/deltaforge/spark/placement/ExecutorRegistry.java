@@ -4,103 +4,86 @@ import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.spark.spi.RunnerState;
-import dev.deltaforge.worker.task.FileList;
+import dev.deltaforge.worker.leader.Member;
+import dev.deltaforge.worker.leader.WorkerSource;
+import dev.deltaforge.worker.link.Address;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorExcludedForStage;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
+import org.apache.spark.scheduler.cluster.ExecutorInfo;
 
 /**
- * The driver's view of one application's executors, and of where each shard should run.
- * Thread-safe.
+ * The driver's view of one application's executors. On a shared cluster only the first few are
+ * <em>kept</em>, and the others are <em>borrowed</em> for large work. Thread-safe.
  */
 public final class ExecutorRegistry extends SparkListener implements RunnerState {
+  private final Map<String, ExecutorInfo> executors = new HashMap<>();
+
+  /** Those whose plug-in has spoken, in that order. Spark may tell of them before or after. */
+  private final Set<String> introduced = new LinkedHashSet<>();
+
+  private final Map<String, Integer> workerPorts = new HashMap<>();
   private final Set<String> everAdded = new HashSet<>();
   private final Set<String> dismissed = new HashSet<>();
   private final CompletableFuture<String> idReused = new CompletableFuture<>();
   private final Map<String, String> otherReleases = new HashMap<>();
-  private final int partitions;
   private final InstantSource clock;
   private final WorkInProgress workInProgress = new WorkInProgress();
-  private final CacheAssignment cacheAssignment = new CacheAssignment();
   private final DiskSpace disks = new DiskSpace();
-  private final WorkerMembership membership;
   private final Exclusions exclusions;
   private final Map<String, Instant> excludedUntil = new HashMap<>();
   private volatile boolean isCutOff;
-  private int preferredWorkers = Integer.MAX_VALUE;
-  private long smallRunBytes = Long.MAX_VALUE;
-  private Set<String> slowHosts = Set.of();
+  private int mostKept = Integer.MAX_VALUE;
 
   /** How many executors a shared cluster may be asked for, or 0 if the cluster is ours. */
   private int mostExecutors;
 
-  // Derived from the above, and asked for once for each task.
-  private List<Worker> workers = List.of();
-  private List<Worker> withBorrowed = List.of();
-  private Set<String> excluded = Set.of();
-  private ShardAssignment assignment;
-  private ShardAssignment largeRuns;
-  private BackgroundPlacement background;
-
-  public ExecutorRegistry(InstantSource clock, int partitions) {
-    this.partitions = partitions;
-    membership = new WorkerMembership(clock);
+  public ExecutorRegistry(InstantSource clock) {
     exclusions = new Exclusions(clock);
     this.clock = clock;
   }
 
-  /**
-   * Limits the preferred cores to as many as the largest {@code workers} workers have. Those cores
-   * cache the saved state, and do the runs that map at most {@code smallRunBytes} on each. They may
-   * belong to any workers. Until this is called, every worker is preferred.
-   */
-  public synchronized void limitPreferredWorkers(int workers, long smallRunBytes) {
-    this.smallRunBytes = smallRunBytes;
-    if (workers != preferredWorkers) {
-      preferredWorkers = workers;
-      assignment = null;
-      membership.keepAtMost(executorsToKeep());
-    }
-  }
-
-  /**
-   * From now on keeps one executor for each preferred worker, and counts on so many in all for
-   * large runs.
-   */
+  /** From now on gives executors back, and counts on so many in all for large work. */
   public synchronized void share(int mostExecutors) {
     this.mostExecutors = mostExecutors;
-    membership.keepAtMost(executorsToKeep());
+  }
+
+  /** Sets how many executors of a shared cluster it holds between runs. */
+  public synchronized void keep(int executors) {
+    mostKept = executors;
   }
 
   /** Returns how many executors the application holds between runs, at most. */
   public synchronized int executorsToKeep() {
-    return isShared() ? Math.min(preferredWorkers, mostExecutors) : Integer.MAX_VALUE;
+    return isShared() ? Math.min(mostKept, mostExecutors) : Integer.MAX_VALUE;
   }
 
   /** Returns how many executors of a shared cluster it takes to have so many cores. */
   public synchronized int executorsFor(int cores) {
-    return Math.min(mostExecutors, (cores - 1) / membership.mostCoresOfOne() + 1);
+    return Math.min(mostExecutors, (cores - 1) / tasksPerHeap() + 1);
   }
 
   /**
-   * Forgets the executors that are here only for large runs, and returns them for the caller to
-   * end. Spark may tell of that only seconds later, and no work must count on them meanwhile.
+   * Forgets the borrowed executors, and returns them for the caller to end. Spark may tell of that
+   * only seconds later, and no work must count on them meanwhile.
    */
   synchronized List<String> dismissBorrowed() {
-    List<String> borrowed = membership.borrowed();
+    List<String> borrowed = here().skip(executorsToKeep()).toList();
     borrowed.forEach(this::forget);
     borrowed.forEach(exclusions::forget);
     dismissed.addAll(borrowed);
@@ -134,50 +117,44 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   public synchronized void checkReleases() {
     otherReleases.forEach(
         (executor, release) -> {
-          if (isAlive(executor) && membership.executors().contains(executor)) {
+          if (isAlive(executor) && executors.containsKey(executor)) {
             throw new DeltaForgeException(
                 ErrorCode.UNAVAILABLE,
                 """
                 The executor on %s runs DeltaForge %s, and this server runs %s. Nothing was \
                 published. Upgrade and restart every worker, and run again."""
-                    .formatted(membership.hostOf(executor), release, Release.OWN));
+                    .formatted(executors.get(executor).executorHost(), release, Release.OWN));
           }
         });
   }
 
-  /** Notes that an executor is ready, and has its cache in that folder of its host. */
-  public synchronized void introduce(String executor, String cache) {
-    membership.introduce(executor, cache);
+  /** Notes that an executor is ready for tasks. */
+  public synchronized void introduce(String executor) {
+    introduced.add(executor);
   }
 
-  /**
-   * Counts these workers as away until their executors come. So the shards are assigned as they
-   * were under the last leader, in whatever order the executors arrive.
-   */
-  public synchronized void expect(Map<String, Integer> coresByHost) {
-    membership.expect(coresByHost);
+  /** Notes where the worker in an executor listens. */
+  public synchronized void listensOn(String executor, int port) {
+    if (isAlive(executor)) {
+      workerPorts.put(executor, port);
+    }
   }
 
-  /** Returns how many shards have their preferred worker or their standby replica here. */
-  public synchronized ShardCoverage coverage() {
-    return assignment().coverage();
+  /** Returns what Spark has told of an executor so far. */
+  public synchronized Optional<ExecutorInfo> infoOf(String executor) {
+    return Optional.ofNullable(executors.get(executor));
   }
 
   /** Returns whether an executor has been introduced, and not removed since. */
   public synchronized boolean isAlive(String executor) {
-    return membership.isIntroduced(executor);
+    return introduced.contains(executor);
   }
 
   /** Notes the room on an executor's disk, unless that executor was given up. */
   public synchronized void hasFree(String executor, long bytes) {
-    if (isAlive(executor)) {
-      disks.hasFree(executor, membership.hostOf(executor), bytes);
+    if (isAlive(executor) && executors.containsKey(executor)) {
+      disks.hasFree(executor, executors.get(executor).executorHost(), bytes);
     }
-  }
-
-  /** Returns whether an executor caches state, or may have to before long. */
-  public synchronized boolean cachesState(String executor) {
-    return cacheAssignment.isEmpty() || assignment().dependOn(executor);
   }
 
   @Override
@@ -195,17 +172,12 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   }
 
   @Override
-  public synchronized boolean needs(String executor) {
-    return workInProgress.usesAnyWorker() || assignment().dependOn(executor);
-  }
-
-  @Override
   public synchronized void exclude(String executor, String reason, Instant until) {
-    if (membership.executors().contains(executor)
+    if (executors.containsKey(executor)
         && until.isAfter(excludedUntil.getOrDefault(executor, Instant.MIN))) {
       excludedUntil.put(executor, until);
       // The only executor goes on getting tasks.
-      if (membership.executors().size() > 1) {
+      if (executors.size() > 1) {
         exclusions.excluded(executor, reason, until);
       }
     }
@@ -213,16 +185,16 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
 
   @Override
   public synchronized Set<String> excluded() {
-    refresh();
-    return excluded;
+    Instant now = clock.instant();
+    excludedUntil.values().removeIf(until -> until.isBefore(now));
+    // If there are no others, a poor executor is better than none.
+    return excludedUntil.size() < executors.size() ? Set.copyOf(excludedUntil.keySet()) : Set.of();
   }
 
-  /**
-   * Spark's own exclusion lasts only as long as the stage, so it is reported but moves no shard.
-   */
+  /** Spark's own exclusion lasts only as long as the stage, so it is only reported. */
   @Override
   public synchronized void onExecutorExcludedForStage(SparkListenerExecutorExcludedForStage event) {
-    if (membership.executors().contains(event.executorId())) {
+    if (executors.containsKey(event.executorId())) {
       exclusions.excluded(event.executorId(), "several tasks of one stage failed", clock.instant());
     }
   }
@@ -232,7 +204,7 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
     if (!everAdded.add(event.executorId())) {
       idReused.complete(event.executorId());
     }
-    membership.add(event.executorId(), event.executorInfo());
+    executors.put(event.executorId(), event.executorInfo());
     exclusions.added(event.executorId(), event.executorInfo().executorHost());
   }
 
@@ -259,185 +231,60 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
     return workInProgress;
   }
 
-  /** Prefers no worker on these hosts, if the others have enough cores. */
-  public synchronized void avoid(Set<String> slowHosts) {
-    if (!slowHosts.equals(this.slowHosts)) {
-      this.slowHosts = slowHosts;
-      assignment = null;
-    }
-  }
-
   public DiskSpace disks() {
     return disks;
   }
 
-  public CacheAssignment cacheAssignment() {
-    return cacheAssignment;
-  }
-
-  /** Returns the files that an executor should hold, or none if it has been told already. */
-  public synchronized FileList updateFor(String executor) {
-    // Otherwise the assignment would be computed again for each executor that joins a new
-    // application.
-    return cacheAssignment.isEmpty()
-        ? FileList.NONE
-        : cacheAssignment.updateFor(executor, assignment());
-  }
-
   /** Returns the cores of the executors that are here. */
   public synchronized int cores() {
-    return membership.cores();
+    return here().map(executors::get).mapToInt(ExecutorInfo::totalCores).sum();
   }
 
-  /** Returns the names of the workers that are here. */
+  /** Returns the names of the executors that are here and get tasks. */
   public synchronized List<String> present() {
-    refresh();
-    return withBorrowed.stream().filter(Worker::isHere).map(Worker::name).toList();
+    Set<String> excluded = excluded();
+    return here()
+        .filter(it -> !excluded.contains(it))
+        .map(it -> executors.get(it).executorHost() + "/" + it)
+        .toList();
   }
 
   /**
-   * Returns the names of the workers that a small run would use now, in the order of the shards.
+   * Returns the workers in the kept executors, as far as they listen and are of a fitting release.
    */
-  public synchronized List<String> preferredNames() {
-    return assignment().workerNames();
+  public synchronized List<Member> workers() {
+    List<Member> workers = new ArrayList<>();
+    for (String id : here().limit(executorsToKeep()).toList()) {
+      if (workerPorts.containsKey(id) && !otherReleases.containsKey(id)) {
+        ExecutorInfo info = executors.get(id);
+        var address = new Address(info.executorHost(), workerPorts.get(id));
+        workers.add(new Member(address, "", info.totalCores(), 0));
+      }
+    }
+    return workers;
   }
 
   /** Returns the most tasks that share one executor's heap. */
   public synchronized int tasksPerHeap() {
-    return membership.mostCoresOfOne();
+    return executors.values().stream().mapToInt(ExecutorInfo::totalCores).max().orElse(1);
   }
 
   /** On a shared cluster this counts the cores that a large run would ask for. */
-  public synchronized Capacity capacity() {
-    Capacity here = capacityHere();
-    int most = mostExecutors * membership.mostCoresOfOne();
-    return isShared() ? new Capacity(most, most, here.preferredCores(), smallRunBytes) : here;
+  public synchronized Capacity capacity(long smallRunBytes) {
+    int fewest = (isShared() ? executorsToKeep() : WorkerSource.FEWEST) * tasksPerHeap();
+    return new Capacity(
+        isShared() ? mostExecutors * tasksPerHeap() : cores(), fewest, smallRunBytes);
   }
 
-  /** Counts only the cores that the application has, or has just had. */
-  public synchronized Capacity capacityHere() {
-    int known = workers().stream().mapToInt(Worker::cores).sum();
-    if (isShared()) {
-      int preferredCores = Math.min(known, executorsToKeep() * membership.mostCoresOfOne());
-      return new Capacity(
-          cores(), Math.max(cores(), preferredCores), preferredCores, smallRunBytes);
-    }
-    long largest = workers().stream().mapToInt(Worker::cores).max().orElse(1);
-    int preferredCores = (int) Math.min(known, preferredWorkers * largest);
-    // Only the preferred workers were waited for. The others take a large run's tasks as they come.
-    int coming = preferredCores < known ? membership.coresOnTheirWay() : 0;
-    return new Capacity(cores() + coming, known, preferredCores, smallRunBytes);
-  }
-
-  /** Returns whether a run of so many shards is too large to care where the state is cached. */
-  public synchronized boolean isLarge(int shards) {
-    return shardsPerWorker(shards) > 1 || assignmentFor(shards) != assignment();
-  }
-
-  /** Returns how many of so many shards share a preferred worker. */
-  public synchronized int shardsPerWorker(int shards) {
-    return Math.max(1, Math.round((float) shards / assignmentFor(shards).shards().count()));
-  }
-
-  /**
-   * Returns the preferred locations of a shard's task. Spark prefers an executor to a host, so the
-   * standby replica, which is named by its host, gets only speculative attempts and tasks whose
-   * locality wait has expired.
-   *
-   * <p>Spark is set to wait for an executor, but not for a host. So while the preferred workers are
-   * saturated, only a host is named, and any idle core takes the task at once.
-   */
-  public synchronized List<String> preferredLocations(int shard, int shards) {
-    ShardAssignment assigned = assignmentFor(shards);
-    List<String> standby =
-        workInProgress.saturatesPreferred() ? List.of() : assigned.standby(shard, shards);
-    return Stream.concat(
-            assigned.executors(shard, shards).stream().map(this::locationOf),
-            standby.stream().map(membership::hostOf))
-        .toList();
-  }
-
-  /**
-   * As {@link #preferredLocations}, for a shard of background work, which stays out of the way of
-   * small runs.
-   */
-  public synchronized List<String> backgroundLocations(int shard) {
-    return background().executors(shard).stream().map(this::locationOf).toList();
-  }
-
-  /** Returns whether so many shards of background work take cores from the preferred workers. */
-  public synchronized boolean saturatesPreferred(int shards) {
-    return background().reachesPreferred(shards);
-  }
-
-  /** Returns for each of so many shards the hosts where its task should run now. */
-  public synchronized List<List<String>> hosts(int shards) {
-    ShardAssignment assigned = assignmentFor(shards);
-    return IntStream.range(0, shards)
-        .mapToObj(shard -> assigned.executors(shard, shards))
-        .map(ids -> ids.stream().map(membership::hostOf).toList())
-        .toList();
+  private Stream<String> here() {
+    return introduced.stream().filter(executors::containsKey);
   }
 
   private void forget(String executor) {
-    membership.remove(executor);
+    executors.remove(executor);
+    introduced.remove(executor);
+    workerPorts.remove(executor);
     disks.forget(executor);
     excludedUntil.remove(executor);
-  }
-
-  private String locationOf(String executor) {
-    String host = membership.hostOf(executor);
-    return workInProgress.saturatesPreferred() ? host : "executor_" + host + "_" + executor;
-  }
-
-  private BackgroundPlacement background() {
-    ShardAssignment current = assignment();
-    if (background == null) {
-      background = new BackgroundPlacement(withBorrowed, Set.copyOf(current.workerNames()));
-    }
-    return background;
-  }
-
-  private ShardAssignment assignment() {
-    refresh();
-    if (assignment == null) {
-      Capacity capacity = capacity();
-      background = null;
-      assignment =
-          ShardAssignment.ofState(partitions, workers, capacity.preferredCores(), slowHosts);
-      largeRuns = capacity.hasOtherWorkers(partitions) ? null : assignment;
-    }
-    return assignment;
-  }
-
-  private ShardAssignment assignmentFor(int shards) {
-    if (shards <= assignment().shards().count()) {
-      return assignment;
-    }
-    if (largeRuns == null) {
-      largeRuns = ShardAssignment.ofLargeRuns(partitions, withBorrowed);
-    }
-    return largeRuns;
-  }
-
-  private List<Worker> workers() {
-    refresh();
-    return workers;
-  }
-
-  private void refresh() {
-    Instant now = clock.instant();
-    excludedUntil.values().removeIf(until -> until.isBefore(now));
-    Set<String> candidates = Set.copyOf(excludedUntil.keySet());
-    // If there are no others, a poor executor is better than none.
-    Set<String> excludedNow =
-        candidates.size() < membership.executors().size() ? candidates : Set.of();
-    if (membership.update() || !excludedNow.equals(excluded)) {
-      excluded = excludedNow;
-      workers = membership.list(excluded);
-      withBorrowed =
-          Stream.concat(workers.stream(), membership.listBorrowed(excluded).stream()).toList();
-      assignment = null;
-    }
   }
 }

@@ -9,10 +9,10 @@ import dev.deltaforge.spark.placement.StartupWait;
 import dev.deltaforge.spark.shuffle.HopChoices;
 import dev.deltaforge.spark.spi.ClusterManager;
 import dev.deltaforge.spark.worker.DriverSide;
+import dev.deltaforge.spark.worker.WorkerPlugin;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.ServiceLoader;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,9 +26,7 @@ final class Application implements AutoCloseable {
   private static final Duration LONGEST_STOP = Duration.ofSeconds(20);
   private static final Duration POLL = Duration.ofMillis(20);
 
-  /** Each check assigns the shards again, and holds up the executors that arrive meanwhile. */
-  private static final Duration BETWEEN_COVERAGE_CHECKS = Duration.ofMillis(200);
-
+  private static final Duration FOR_THE_WORKERS = Duration.ofSeconds(15);
   private static final Duration LONGEST_WAIT_FOR_THE_LAST = Duration.ofMinutes(2);
 
   /**
@@ -51,21 +49,21 @@ final class Application implements AutoCloseable {
 
   private volatile Duration startup = Duration.ZERO;
 
-  private Application(SparkContext spark, int preferredWorkers) {
+  private Application(SparkContext spark, int kept) {
     this.spark = spark;
     conf = spark.getConf();
-    registry.limitPreferredWorkers(preferredWorkers, Settings.smallRunBytes(conf));
+    registry.keep(kept);
     pool = SharedCluster.of(conf).map(shared -> ExecutorPool.start(spark, registry, shared));
     spark.addSparkListener(new FailureLog());
   }
 
-  static Application start(
-      SparkConf settings, int preferredWorkers, Set<String> slowHosts, ExecutorWait wait) {
+  /** On a shared cluster it asks for {@code kept} executors. */
+  static Application start(SparkConf settings, int kept, ExecutorWait wait) {
     SparkConf conf = settings.clone();
 
     SharedCluster.of(conf)
-        .map(shared -> Math.min(preferredWorkers, shared.mostExecutors()))
-        .ifPresent(kept -> conf.set("spark.executor.instances", "" + kept));
+        .map(shared -> Math.min(kept, shared.mostExecutors()))
+        .ifPresent(count -> conf.set("spark.executor.instances", "" + count));
     Optional<ClusterManager> manager =
         ServiceLoader.load(ClusterManager.class).stream()
             .map(ServiceLoader.Provider::get)
@@ -76,8 +74,7 @@ final class Application implements AutoCloseable {
     Application application = null;
     try {
       spark = connect(conf, manager);
-      application = new Application(spark, preferredWorkers);
-      application.registry.avoid(slowHosts);
+      application = new Application(spark, kept);
 
       ClusterOffer offer = new ClusterOffer(application.registry, wait);
       if (manager.isPresent()) {
@@ -184,9 +181,7 @@ final class Application implements AutoCloseable {
     }
   }
 
-  /** A run that starts without the preferred workers finds cold caches, so wait for them. */
   private void awaitExecutors(ClusterOffer offer, ExecutorWait wait) {
-    StartupWait ofPreferred = new StartupWait();
     StartupWait ofAll = new StartupWait();
     long start = System.nanoTime();
     Duration offeredAfter = Duration.ZERO;
@@ -199,11 +194,6 @@ final class Application implements AutoCloseable {
       }
       if (!wait.goesOn(waited.minus(offeredAfter))) {
         break;
-      } else if (offer.namesWorkers()) {
-        if (!ofPreferred.areAwaited(waited, registry.coverage())) {
-          break;
-        }
-        LockSupport.parkNanos(BETWEEN_COVERAGE_CHECKS.toNanos());
       } else if (ofAll.areAwaited(waited, registry.cores(), expectedCores(offer))) {
         LockSupport.parkNanos(POLL.toNanos());
       } else {
@@ -212,6 +202,21 @@ final class Application implements AutoCloseable {
     }
     if (registry.cores() == 0) {
       throw giveUpForLackOfExecutors();
+    }
+    if (WorkerPlugin.linkSecret(conf).isPresent()) {
+      awaitWorkers(wait);
+    }
+  }
+
+  /** Pairs that are made without some of them would not find their caches. */
+  private void awaitWorkers(ExecutorWait wait) {
+    int expected = Math.min(registry.executorsToKeep(), registry.present().size());
+    for (long start = System.nanoTime();
+        registry.workers().size() < expected
+            && System.nanoTime() - start < FOR_THE_WORKERS.toNanos()
+            && !spark.isStopped()
+            && wait.goesOn(Duration.ZERO); ) {
+      LockSupport.parkNanos(POLL.toNanos());
     }
   }
 

@@ -116,10 +116,6 @@ final class AttemptTracker extends SparkListener {
     return regular;
   }
 
-  synchronized Map<String, Double> paces() {
-    return stragglers.paces();
-  }
-
   synchronized long speculative() {
     return speculative;
   }

@@ -4,14 +4,12 @@ import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.spark.placement.ExecutorRegistry;
 import dev.deltaforge.spark.spi.ClusterManager;
 import java.time.Duration;
-import java.util.Map;
 
 /** What the cluster manager has said so far of the workers that will come. Thread-safe. */
 final class ClusterOffer implements ClusterManager.Listener {
   private final ExecutorRegistry registry;
   private final ExecutorWait owner;
   private volatile int cores = Integer.MAX_VALUE;
-  private volatile boolean namesWorkers;
 
   ClusterOffer(ExecutorRegistry registry, ExecutorWait owner) {
     this.owner = owner;
@@ -27,14 +25,6 @@ final class ClusterOffer implements ClusterManager.Listener {
   boolean hasWorkers() {
     int told = cores;
     return told > 0 && told < Integer.MAX_VALUE;
-  }
-
-  /**
-   * Returns whether the registry knows which workers will come, and so which are the preferred
-   * workers.
-   */
-  boolean namesWorkers() {
-    return namesWorkers;
   }
 
   @Override
@@ -55,14 +45,5 @@ final class ClusterOffer implements ClusterManager.Listener {
   @Override
   public void clusterHas(int cores) {
     this.cores = cores;
-  }
-
-  @Override
-  public void expect(Map<String, Integer> coresByHost) {
-    // Of a shared cluster's workers we keep only the first few that come.
-    if (!registry.isShared()) {
-      registry.expect(coresByHost);
-      namesWorkers = !coresByHost.isEmpty();
-    }
   }
 }

@@ -42,12 +42,13 @@ final class ExecutorPool implements ExecutorDemand.Cluster {
   }
 
   /**
-   * Asks for a core for each shard of background work beside the preferred workers, and waits a
-   * while for them. Such work must be cut for the cores that do come, or its tasks would queue in
-   * front of runs.
+   * Asks for a core for each shard of background work beside the kept executors, and waits a while
+   * for them. Such work must be cut for the cores that do come, or its tasks would queue in front
+   * of runs.
    */
   void borrowForBackground(int shards) {
-    int executors = registry.executorsFor(registry.capacity().preferredCores() + shards);
+    int executors =
+        registry.executorsFor(registry.executorsToKeep() * registry.tasksPerHeap() + shards);
     boolean isMore = demand.want(executors);
     long deadline = System.nanoTime() + LONGEST_WAIT.toNanos();
     while (isMore

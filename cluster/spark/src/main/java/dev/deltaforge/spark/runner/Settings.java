@@ -12,8 +12,6 @@ import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.guard.Guard;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.protocol.RunReport;
-import dev.deltaforge.spark.host.CacheSettings;
-import dev.deltaforge.spark.placement.PreferredWorkerCount;
 import dev.deltaforge.spark.shuffle.Routing;
 import dev.deltaforge.spark.spi.ShufflePlugin;
 import dev.deltaforge.spark.worker.WorkerPlugin;
@@ -87,9 +85,9 @@ final class Settings {
   static SparkConf withDefaults(SparkConf conf) {
     try (InputStream ours = Settings.class.getResourceAsStream("defaults.conf")) {
       fillGaps(conf, new String(ours.readAllBytes(), StandardCharsets.UTF_8));
-      // A cluster's own settings must not apply here. An executor that is being decommissioned gets
-      // no tasks, yet would stay the preferred one for its shards, since no public event tells of
-      // it.
+      // A cluster's own settings must not apply here. An executor that is being decommissioned
+      // would
+      // keep its shards of small runs, since no public event tells of it.
       conf.set("spark.decommission.enabled", "false");
       return conf.set("spark.eventLog.enabled", conf.get("spark.deltaforge.eventLog"));
     } catch (IOException e) {
@@ -100,7 +98,7 @@ final class Settings {
   /** Returns {@code settings}, completed for an application that works on {@code store}. */
   static SparkConf forApplication(SparkConf settings, String masterUrl, Store store) {
     SparkConf conf = settings.clone().setAppName(applicationName(store));
-    WorkerPlugin.install(conf, store.storage().location(), store.id(), store.partitions());
+    WorkerPlugin.install(conf, store.storage().location(), store.id());
     Optional<ShufflePlugin> plugin = shufflePlugin(conf);
     plugin.ifPresent(chosen -> chosen.install(conf));
     withDefaults(conf);
@@ -141,7 +139,6 @@ final class Settings {
   /** On the grid, a task fetches from few peers without a hop of the runner's. */
   static Routing routing(SparkConf conf, boolean isOnGrid) {
     return new Routing(
-        conf.getSizeAsBytes("spark.deltaforge.shuffle.driverBytes"),
         isOnGrid
             ? Integer.MAX_VALUE
             : Integer.parseInt(conf.get("spark.deltaforge.shuffle.directPeers")));
@@ -152,7 +149,7 @@ final class Settings {
         WorkerPlugin.recordBudget(conf), fixedWorkers(conf), smallRunBytes(conf), faults(conf));
   }
 
-  private static OptionalInt fixedWorkers(SparkConf conf) {
+  static OptionalInt fixedWorkers(SparkConf conf) {
     String count = conf.get("spark.deltaforge.preferredWorkers");
     if (!count.matches("auto|[1-9]\\d{0,5}")) {
       throw new DeltaForgeException(
@@ -161,15 +158,6 @@ final class Settings {
               .formatted(count));
     }
     return count.equals("auto") ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(count));
-  }
-
-  static PreferredWorkerCount preferredCount(SparkConf conf) {
-    return new PreferredWorkerCount(
-        fixedWorkers(conf),
-        CacheSettings.of(conf).disk().capacityBytes(),
-        SharedCluster.of(conf).isPresent()
-            ? PreferredWorkerCount.FEWEST_IF_SHARED
-            : PreferredWorkerCount.FEWEST);
   }
 
   static long smallRunBytes(SparkConf conf) {

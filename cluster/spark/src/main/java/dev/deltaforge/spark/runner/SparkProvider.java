@@ -17,12 +17,14 @@ public final class SparkProvider implements RunnerProvider {
   @Override
   public Runner connect(
       String masterUrl, Store store, Optional<Duration> recordBudget, ExecutorWait wait) {
-    return new SparkRunner(masterUrl, store, settings(recordBudget), wait);
+    return ExecutorWorkers.runner(
+        store, settings(recordBudget), conf -> new SparkRunner(masterUrl, store, conf, wait));
   }
 
   @Override
   public Runner connectForOneRun(String masterUrl, Store store, Optional<Duration> recordBudget) {
-    return SparkRunner.forOneRun(masterUrl, store, settings(recordBudget));
+    return ExecutorWorkers.runner(
+        store, settings(recordBudget), conf -> SparkRunner.forOneRun(masterUrl, store, conf));
   }
 
   @Override

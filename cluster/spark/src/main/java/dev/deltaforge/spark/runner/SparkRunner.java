@@ -1,44 +1,45 @@
 package dev.deltaforge.spark.runner;
 
-import dev.deltaforge.engine.cost.SlowHosts;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.spark.host.CacheSettings;
 import dev.deltaforge.spark.placement.Capacity;
-import dev.deltaforge.spark.placement.PreferredWorkerCount;
 import dev.deltaforge.spark.spi.ClusterManager;
 import dev.deltaforge.spark.worker.Reads;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.model.State;
+import dev.deltaforge.worker.leader.ClusterRunner;
+import dev.deltaforge.worker.leader.Member;
 import dev.deltaforge.worker.leader.ReadLocality;
-import dev.deltaforge.worker.task.FileToCache;
+import dev.deltaforge.worker.leader.WorkerSource;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.spark.SparkConf;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a store's tasks in one Spark application, and starts another if that one dies. */
+/**
+ * Runs a store's tasks as the jobs of one Spark application, and starts another if that one dies.
+ */
 final class SparkRunner implements Runner {
+  /** Where others could use the cores, a small store has one pair of workers. */
+  private static final int FEWEST_KEPT = 2;
+
   private final SparkConf conf;
-  private final Store store;
   private final Storage storage;
   private final ExecutorWait wait;
   private final Set<String> announcedJars = ConcurrentHashMap.newKeySet();
-  private final PreferredWorkerCount preferredCount;
-  private volatile int preferredWorkers;
-  private volatile Set<String> slowHosts;
-  private final Object placementLock = new Object();
-  private volatile boolean hasBeenToldAState;
+  private final AtomicInteger kept = new AtomicInteger();
   private volatile Application application;
   private boolean closed;
 
@@ -70,19 +71,15 @@ final class SparkRunner implements Runner {
   private SparkRunner(SparkConf conf, Store store, ExecutorWait wait) {
     this.wait = wait;
     this.conf = conf;
-    this.store = store;
     storage = store.storage();
-    preferredCount = Settings.preferredCount(conf);
-    choosePlacement(latestState());
+    long storeBytes =
+        SharedCluster.of(conf).isEmpty()
+            ? 0
+            : ClusterRunner.sizeOf(store.atHead(head -> store.state(head.number())));
+    kept.set(executorsFor(storeBytes));
     application = start();
   }
 
-  /**
-   * {@inheritDoc}
-   *
-   * <p>Even the smallest run gets a shard for each preferred worker. It has tasks only in the
-   * shards that it touches, while a wider shard would span several workers' caches.
-   */
   @Override
   public int shards(long inputBytes, int partitions) {
     return capacity().shards(inputBytes, partitions);
@@ -90,28 +87,12 @@ final class SparkRunner implements Runner {
 
   @Override
   public int cores() {
-    return Math.max(1, application().registry().capacity().coresKnown());
+    return Math.max(1, capacity().cores());
   }
 
   @Override
   public long scratchBytes() {
     return application().registry().disks().room();
-  }
-
-  @Override
-  public int roamingShards(long inputBytes, int partitions) {
-    return capacity().roamingShards(inputBytes, partitions);
-  }
-
-  @Override
-  public int shardsOnPreferredWorkers(long inputBytes, int partitions) {
-    return capacity().preferredShards(inputBytes, partitions);
-  }
-
-  @Override
-  public int[] readers(List<FilePosition> positions, int shards) {
-    return ReadLocality.choose(
-        positions, storage.holders(positions), application().registry().hosts(shards));
   }
 
   @Override
@@ -134,42 +115,32 @@ final class SparkRunner implements Runner {
     return new View(Reads.CACHED, /* isBackground= */ true, ShardHosts.UNKNOWN);
   }
 
-  @Override
-  public void expect(State state) {
-    synchronized (placementLock) {
-      hasBeenToldAState = true;
-      placeFor(state);
-    }
-    application.registry().cacheAssignment().want(FileToCache.of(state));
+  SparkConf conf() {
+    return conf;
   }
 
-  /** A runner that has only large work is told no state, and the store may have grown. */
+  /** Returns the workers in its executors. */
+  List<Member> members() {
+    Application current = application;
+    return current.spark().isStopped() ? List.of() : current.registry().workers();
+  }
+
+  /** Has a shared cluster keep enough executors to cache such a store, and returns how many. */
+  int keepFor(long storeBytes) {
+    int executors = kept.accumulateAndGet(executorsFor(storeBytes), Math::max);
+    application.registry().keep(executors);
+    return executors;
+  }
+
+  private int executorsFor(long storeBytes) {
+    // The other half of a cache is for the partner's share.
+    long bytesOfEach = Math.max(1, CacheSettings.of(conf).disk().capacityBytes() / 2);
+    return Settings.fixedWorkers(conf)
+        .orElse(WorkerSource.toHold(storeBytes, bytesOfEach, FEWEST_KEPT));
+  }
+
   private Capacity capacity() {
-    if (!hasBeenToldAState) {
-      State latest = latestState();
-      synchronized (placementLock) {
-        // A newer state may have been published during that read.
-        if (!hasBeenToldAState) {
-          placeFor(latest);
-        }
-      }
-    }
-    return application().registry().capacity();
-  }
-
-  private State latestState() {
-    return store.atHead(head -> store.state(head.number()));
-  }
-
-  private void choosePlacement(State state) {
-    preferredWorkers = preferredCount.workersFor(state);
-    slowHosts = Set.copyOf(SlowHosts.of(state).names());
-  }
-
-  private void placeFor(State state) {
-    choosePlacement(state);
-    application.registry().avoid(slowHosts);
-    application.registry().limitPreferredWorkers(preferredWorkers, Settings.smallRunBytes(conf));
+    return application().registry().capacity(Settings.smallRunBytes(conf));
   }
 
   /** Does not start an application, since that would end the current leader's. */
@@ -181,14 +152,7 @@ final class SparkRunner implements Runner {
 
   @Override
   public List<String> preferredWorkers() {
-    Application current = application;
-    return current.spark().isStopped() ? List.of() : current.registry().preferredNames();
-  }
-
-  /** Returns whether all its executors have fallen silent, so that the fault is likely its own. */
-  boolean isCutOff() {
-    Application current = application;
-    return !current.spark().isStopped() && current.registry().isCutOff();
+    return List.of();
   }
 
   @Override
@@ -222,7 +186,7 @@ final class SparkRunner implements Runner {
   }
 
   private Application start() {
-    Application started = Application.start(conf, preferredWorkers, slowHosts, wait);
+    Application started = Application.start(conf, kept.get(), wait);
     // The thread of Spark's events cannot stop its application, nor can one with its thread locals.
     var unused =
         started
@@ -303,11 +267,6 @@ final class SparkRunner implements Runner {
     }
 
     @Override
-    public int roamingShards(long inputBytes, int partitions) {
-      return limited(SparkRunner.this.roamingShards(inputBytes, partitions), partitions);
-    }
-
-    @Override
     public int shardsOnOffer(long inputBytes, int partitions) {
       return ofCoresHere(SparkRunner.this.shards(inputBytes, partitions), partitions);
     }
@@ -329,7 +288,8 @@ final class SparkRunner implements Runner {
 
     private int ofCoresHere(int shards, int partitions) {
       return isBackground
-          ? Math.min(shards, application().registry().capacityHere().backgroundShards(partitions))
+          ? Math.min(
+              shards, Capacity.backgroundShards(application().registry().cores(), partitions))
           : shards;
     }
   }

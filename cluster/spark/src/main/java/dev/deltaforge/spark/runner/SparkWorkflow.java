@@ -53,7 +53,6 @@ final class SparkWorkflow implements Workflow {
   private final int shards;
   private final Reads reads;
   private final boolean isBackground;
-  private final boolean isLarge;
   private final int gridShards;
   private final Routing routing;
   private final ShufflePlanner planner;
@@ -91,35 +90,22 @@ final class SparkWorkflow implements Workflow {
     sent = new BlockCounts(shards);
     spark = application.spark();
     ExecutorRegistry registry = application.registry();
-    isLarge = registry.isLarge(shards);
     boolean isOnGrid =
-        isLarge
-            && Settings.usesGrid(application.conf(), Math.min(shards, registry.present().size()));
+        Settings.usesGrid(application.conf(), Math.min(shards, registry.present().size()));
     gridShards = isOnGrid ? shards : 0;
     routing = Settings.routing(application.conf(), isOnGrid);
-    int shardsPerWorker = isBackground ? 1 : registry.shardsPerWorker(shards);
+    int waves = Math.max(1, Math.round((float) shards / Math.max(1, registry.cores())));
+    // A task that names a host waits for none, so fast machines still take over tasks.
     planner =
         new ShufflePlanner(
             spark,
             shards,
-            shardsPerWorker,
-            isBackground
-                ? registry::backgroundLocations
-                : shard ->
-                    hosts
-                        .of(shard, shards)
-                        .map(List::of)
-                        .orElseGet(() -> registry.preferredLocations(shard, shards)),
+            waves,
+            shard -> hosts.of(shard, shards).stream().toList(),
             registry.disks());
     spark.addSparkListener(attempts);
-    // A run must not wait for a preferred worker that background work holds.
-    registry
-        .workInProgress()
-        .began(
-            this,
-            isBackground || isLarge,
-            isBackground ? registry.saturatesPreferred(shards) : isLarge);
-    if (isLarge && !isBackground) {
+    registry.workInProgress().began(this);
+    if (!isBackground) {
       application.pool().ifPresent(pool -> pool.borrowForRun(shards));
     }
   }
@@ -241,12 +227,6 @@ final class SparkWorkflow implements Workflow {
   }
 
   @Override
-  public Map<String, Double> paces() {
-    attempts.catchUp(jobs);
-    return isLarge && !isBackground ? attempts.paces() : Map.of();
-  }
-
-  @Override
   public WorkflowStatus status() {
     WorkflowStatus last = statusAtClose;
     return last != null
@@ -269,7 +249,6 @@ final class SparkWorkflow implements Workflow {
     spark.setLocalProperty("callSite.long", stage);
     spark.setLocalProperty(
         RunnerState.WORKFLOW_MILLIS, "" + Duration.between(opened, Instant.now()).toMillis());
-    spark.setLocalProperty(RunnerState.WORKFLOW_IS_LARGE, "" + isLarge);
     spark.setLocalProperty(RunnerState.GRID_SHARDS, "" + gridShards);
   }
 

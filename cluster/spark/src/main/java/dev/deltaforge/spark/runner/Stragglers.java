@@ -44,14 +44,6 @@ final class Stragglers {
   /** The slow attempts of the stages that have ended. */
   private final Map<String, Slow> settled = new HashMap<>();
 
-  /** How long a host's attempts took, and how long the medians of their stages did. */
-  private record Pace(long millis, long usualMillis) {
-    Pace plus(Pace other) {
-      return new Pace(millis + other.millis, usualMillis + other.usualMillis);
-    }
-  }
-
-  private final Map<String, Pace> paces = new HashMap<>();
   private int running;
 
   void started(int stage, String name, long attempt, String host, long atMillis) {
@@ -75,7 +67,6 @@ final class Stragglers {
   /** Ends every stage. An attempt that still runs holds nothing up from now on. */
   void settle(long atMillis) {
     open.values().forEach(stage -> addSlowAttempts(stage, atMillis, settled));
-    open.values().forEach(stage -> addPaces(stage, atMillis));
     open.clear();
     running = 0;
   }
@@ -98,23 +89,6 @@ final class Stragglers {
                     slow.delayS(),
                     slow.worst()))
         .toList();
-  }
-
-  /** Returns each host's time in the longer stages that have ended, as a multiple of the usual. */
-  Map<String, Double> paces() {
-    Map<String, Double> multiples = new HashMap<>();
-    paces.forEach((host, pace) -> multiples.put(host, (double) pace.millis / pace.usualMillis));
-    return multiples;
-  }
-
-  private void addPaces(OpenStage stage, long nowMillis) {
-    long median = typicalMillis(stage.attempts().values(), nowMillis).orElse(0);
-    for (AttemptTime attempt : stage.attempts().values()) {
-      long took = attempt.millisAt(nowMillis);
-      if (median >= LEAST_DELAY_MILLIS && (attempt.succeeded || took > median)) {
-        paces.merge(attempt.host, new Pace(took, median), Pace::plus);
-      }
-    }
   }
 
   private static void addSlowAttempts(OpenStage stage, long nowMillis, Map<String, Slow> byHost) {

@@ -57,20 +57,15 @@ public final class BundleWriter {
     return blocks;
   }
 
-  /**
-   * Ends the sending, and returns what went into each destination.
-   *
-   * @param copiedBytes up to how many bytes in a destination the report includes the bundles
-   *     themselves
-   */
-  public synchronized List<Traffic> finish(long copiedBytes) {
+  /** Ends the sending, and returns what went into each destination. */
+  public synchronized List<Traffic> finish() {
     reached.stream().filter(address -> open[address] != null).forEach(this::seal);
     List<Traffic> traffic = new ArrayList<>();
     for (int i = 0; i < layout.destinations(); i++) {
       Map<Integer, List<ShuffleBlock>> byShard = sealed.subMap(i * shards, (i + 1) * shards);
       long bytes =
           byShard.values().stream().flatMap(List::stream).mapToLong(ShuffleBlock::size).sum();
-      traffic.add(new Traffic(byShard.size(), bytes, bytes <= copiedBytes ? join(byShard) : null));
+      traffic.add(new Traffic(byShard.size(), bytes));
     }
     return traffic;
   }
@@ -97,11 +92,5 @@ public final class BundleWriter {
     byte[] bundle = Bundles.pack(address % shards, open[address]);
     sealed.computeIfAbsent(address, first -> new ArrayList<>()).add(spool.add(bundle));
     open[address] = null;
-  }
-
-  private static byte[] join(Map<Integer, List<ShuffleBlock>> bundles) {
-    Frames frames = new Frames();
-    Bundles.read(bundles, address -> address).forEachRemaining(bundle -> frames.add(bundle._2()));
-    return frames.toByteArray();
   }
 }

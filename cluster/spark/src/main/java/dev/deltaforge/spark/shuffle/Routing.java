@@ -5,21 +5,14 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * The thresholds that decide whether output goes through the driver, in one hop, or in two.
+ * The threshold that decides whether output takes one hop or two.
  *
- * @param driverBytes the most that one stage may send to another through the driver
  * @param directPeers the most senders that the average shard fetches small pieces from directly
  */
-public record Routing(long driverBytes, int directPeers) implements Serializable {
-  private static final long DRIVER_BYTES_OF_A_TASK = 256 << 10;
+public record Routing(int directPeers) implements Serializable {
 
   /** A piece this big takes longer to pass on than to ask for. */
   private static final long BIG_PIECE_BYTES = 64 << 10;
-
-  /** Returns how much each of so many tasks may send to one stage through the driver. */
-  public long driverBytesOfEach(int tasks) {
-    return Math.min(DRIVER_BYTES_OF_A_TASK, driverBytes / tasks);
-  }
 
   /** Returns whether a stage has enough tasks for any of them to choose two hops. */
   public boolean allowsTwoHops(int tasks) {
@@ -37,8 +30,8 @@ public record Routing(long driverBytes, int directPeers) implements Serializable
       chosen.set(
           destination,
           ShuffleLayout.isRemote(destination)
-              && (long) sent.shards * tasks > (long) directPeers * shards
-              && sent.bytes < sent.shards * BIG_PIECE_BYTES);
+              && (long) sent.shards() * tasks > (long) directPeers * shards
+              && sent.bytes() < sent.shards() * BIG_PIECE_BYTES);
     }
     return chosen;
   }

@@ -7,6 +7,6 @@ import java.util.List;
 /**
  * What one task sent.
  *
- * @param twoHops which of its destinations take two hops, unless they go through the driver
+ * @param twoHops which of its destinations take two hops
  */
 public record Sent(List<Traffic> destinations, BitSet twoHops) implements Serializable {}

@@ -1,6 +1,5 @@
 package dev.deltaforge.spark.shuffle;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -17,20 +16,14 @@ import scala.jdk.javaapi.CollectionConverters;
 import scala.reflect.ClassTag;
 
 /**
- * The tasks of one stage, each of which reads bundles and writes bundles, on its shard's preferred
- * worker if possible. Spark ships the function and the ranges to every task, and each {@link
- * TaskPartition} only to its own.
+ * The tasks of one stage, each of which reads bundles and writes bundles, on its shard's host if
+ * possible. Spark ships the function and the ranges to every task, and each {@link TaskPartition}
+ * only to its own.
  */
 final class ShardRdd<D> extends RDD<Tuple2<Integer, byte[]>> {
   private static final long serialVersionUID = 1;
 
-  /**
-   * One task.
-   *
-   * @param carried the bundles that come with it, in frames
-   */
-  record TaskPartition<D>(int index, int shard, Checksummed<D> description, byte[] carried)
-      implements Partition {}
+  record TaskPartition<D>(int index, int shard, Checksummed<D> description) implements Partition {}
 
   private final TaskFunction<D> work;
   private final List<ShuffleRange> ranges;
@@ -69,15 +62,11 @@ final class ShardRdd<D> extends RDD<Tuple2<Integer, byte[]>> {
   public Iterator<Tuple2<Integer, byte[]>> compute(Partition partition, TaskContext context) {
     @SuppressWarnings("unchecked") // It is one of this RDD's own.
     TaskPartition<D> task = (TaskPartition<D>) partition;
-    List<byte[]> carried = new ArrayList<>();
-    Frames.split(task.carried(), 0, carried::add);
     // Before the work, so that a lost block does not waste it.
     Iterator<Tuple2<Integer, byte[]>> relayed =
         CollectionConverters.asScala(inlineRelay.gather(task.shard(), context));
 
-    Iterator<byte[]> bundles =
-        CollectionConverters.asScala(carried.iterator())
-            .concat(() -> ShuffleRange.read(ranges, task.shard(), context));
+    Iterator<byte[]> bundles = ShuffleRange.read(ranges, task.shard(), context);
     return CollectionConverters.asScala(
             work.run(task.description().get(), CollectionConverters.asJava(bundles), context))
         .concat(() -> relayed);

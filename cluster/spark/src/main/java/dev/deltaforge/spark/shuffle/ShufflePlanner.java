@@ -34,8 +34,7 @@ public final class ShufflePlanner implements AutoCloseable {
       int stage,
       List<ShuffleRange> ranges,
       List<ShuffleStage> sources,
-      List<ShuffleStage> relayed,
-      Frames[] carried) {}
+      List<ShuffleStage> relayed) {}
 
   private final SparkContext spark;
   private final int shards;
@@ -74,9 +73,7 @@ public final class ShufflePlanner implements AutoCloseable {
     }
     List<TaskPartition<Task<R>>> partitions = new ArrayList<>();
     for (Task<R> task : interleaved(stage.tasks())) {
-      byte[] carried = delivery.carried()[task.shard()].toByteArray();
-      partitions.add(
-          new TaskPartition<>(partitions.size(), task.shard(), new Checksummed<>(task), carried));
+      partitions.add(new TaskPartition<>(partitions.size(), task.shard(), new Checksummed<>(task)));
     }
     Optional<Integer> later = stageToRelayFor(stage, partitions);
     if (later.isPresent()) {
@@ -94,19 +91,14 @@ public final class ShufflePlanner implements AutoCloseable {
     ShuffleLayout layout = new ShuffleLayout(stages, shards);
     for (int i = 0; i < layout.destinations(); i++) {
       int destination = i;
-      boolean isWithDriver =
-          byTask.stream().allMatch(sent -> sent.destinations().get(destination).bundles != null);
       Map<DeliveryMode, List<Traffic>> byMode = new EnumMap<>(DeliveryMode.class);
       for (Sent sent : byTask) {
         Traffic traffic = sent.destinations().get(destination);
-        if (traffic.bytes > 0) {
+        if (traffic.bytes() > 0) {
           DeliveryMode shuffled =
               sent.twoHops().get(destination) ? DeliveryMode.TWO_HOPS : DeliveryMode.ONE_HOP;
-          byMode
-              .computeIfAbsent(
-                  isWithDriver ? DeliveryMode.DRIVER : shuffled, mode -> new ArrayList<>())
-              .add(traffic);
-          output.bytes += traffic.bytes;
+          byMode.computeIfAbsent(shuffled, mode -> new ArrayList<>()).add(traffic);
+          output.bytes += traffic.bytes();
         }
       }
       byMode.forEach(
@@ -183,16 +175,11 @@ public final class ShufflePlanner implements AutoCloseable {
   }
 
   private Delivery deliver(int stage) {
-    Frames[] carried = Stream.generate(Frames::new).limit(shards).toArray(Frames[]::new);
     List<ShuffleRange> ranges = new ArrayList<>();
     List<ShuffleStage> sources = new ArrayList<>();
     List<StageOutput> relayed = new ArrayList<>();
     for (StageOutput part : waiting.getOrDefault(stage, List.of())) {
-      if (part.mode() == DeliveryMode.DRIVER) {
-        for (Traffic sent : part.traffic()) {
-          Frames.split(sent.bundles, 0, bundle -> carried[Bundles.shard(bundle)].add(bundle));
-        }
-      } else if (part.takesTwoHops()) {
+      if (part.takesTwoHops()) {
         relayed.add(part);
       } else {
         ranges.add(part.range());
@@ -204,17 +191,14 @@ public final class ShufflePlanner implements AutoCloseable {
       ranges.add(new ShuffleRange(relay.shuffle(), 0));
       sources.add(relay);
     }
-    return new Delivery(
-        stage, ranges, sources, relayed.stream().map(StageOutput::source).toList(), carried);
+    return new Delivery(stage, ranges, sources, relayed.stream().map(StageOutput::source).toList());
   }
 
   /** Returns the output of a task in each shard, which gathers a share of its group's bundles. */
   private ShuffleStage relay(List<StageOutput> parts) {
     List<TaskPartition<Void>> partitions =
         IntStream.range(0, shards)
-            .mapToObj(
-                shard ->
-                    new TaskPartition<Void>(shard, shard, new Checksummed<>(null), new byte[0]))
+            .mapToObj(shard -> new TaskPartition<Void>(shard, shard, new Checksummed<>(null)))
             .toList();
     ShardRdd<?> tasks =
         new ShardRdd<>(
@@ -233,10 +217,7 @@ public final class ShufflePlanner implements AutoCloseable {
   /** Output that has been used is needed only to make again what a lost executor held. */
   private void dropUnneeded() {
     Set<ShuffleStage> unread = new HashSet<>(delivery.sources());
-    waiting.values().stream()
-        .flatMap(List::stream)
-        .filter(part -> part.mode() != DeliveryMode.DRIVER)
-        .forEach(part -> unread.add(part.source()));
+    waiting.values().stream().flatMap(List::stream).forEach(part -> unread.add(part.source()));
 
     unread.addAll(delivery.relayed());
     Set<ShuffleStage> lineage = new HashSet<>();

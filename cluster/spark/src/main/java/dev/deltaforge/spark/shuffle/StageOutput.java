@@ -10,8 +10,6 @@ import java.util.List;
  */
 record StageOutput(ShuffleStage source, DeliveryMode mode, int offset, List<Traffic> traffic) {
   enum DeliveryMode {
-    /** The driver has a copy of it all, so that nobody need read the shuffle. */
-    DRIVER,
     ONE_HOP,
     TWO_HOPS
   }
@@ -25,6 +23,6 @@ record StageOutput(ShuffleStage source, DeliveryMode mode, int offset, List<Traf
   }
 
   long bytes() {
-    return traffic.stream().mapToLong(sent -> sent.bytes).sum();
+    return traffic.stream().mapToLong(Traffic::bytes).sum();
   }
 }

@@ -1,13 +1,13 @@
 package dev.deltaforge.spark.spi;
 
-import java.util.Map;
 import java.util.UUID;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 
 /**
  * What the runner needs of a cluster manager beyond Spark's public API. It runs without an adapter
- * too, but then a frozen leader keeps its executors, and a new leader cannot tell which will come.
+ * too, but then a frozen leader keeps its executors, and a new leader cannot tell how many will
+ * come.
  */
 public interface ClusterManager {
   /** The runner's side of {@link #watch}. Thread-safe. */
@@ -23,9 +23,6 @@ public interface ClusterManager {
 
     /** Notes the cores of all live workers, beyond which it is no use waiting for executors. */
     void clusterHas(int cores);
-
-    /** Notes that each of these hosts will run one executor. None means that nobody can tell. */
-    void expect(Map<String, Integer> coresByHost);
   }
 
   /** Returns whether this is the adapter for that value of {@code spark.master}. */

@@ -10,12 +10,6 @@ public interface RunnerState {
   String WORKFLOW_MILLIS = "deltaforge.workflow.millis";
 
   /**
-   * A local property of each job: whether its workflow has several waves or leaves the preferred
-   * workers.
-   */
-  String WORKFLOW_IS_LARGE = "deltaforge.workflow.large";
-
-  /**
    * A local property of each job: its workflow's number of shards if its output is to travel over
    * the plug-in's grid, and otherwise 0.
    */
@@ -24,10 +18,7 @@ public interface RunnerState {
   /** Returns how long the oldest open workflow has taken so far, or zero if there is none. */
   Duration oldestWorkflow();
 
-  /** Returns whether an open workflow or the next small run may depend on that executor. */
-  boolean needs(String executor);
-
-  /** Gives the executor's shards to others until then, and tells operators why. */
+  /** Gives the executor no tasks until then, and tells operators why. */
   void exclude(String executor, String reason, Instant until);
 
   /** Notes whether all executors are silent. */

@@ -6,9 +6,11 @@ import dev.deltaforge.worker.task.MapAttempts;
 import java.io.Serializable;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.scheduler.cluster.ExecutorInfo;
 
 /** Answers the executors' questions, and keeps what the driver knows of them. */
 public final class DriverSide implements DriverPlugin {
@@ -41,9 +43,7 @@ public final class DriverSide implements DriverPlugin {
 
   @Override
   public Map<String, String> init(SparkContext spark, PluginContext context) {
-    registry =
-        new ExecutorRegistry(
-            InstantSource.system(), Integer.parseInt(context.conf().get(WorkerPlugin.PARTITIONS)));
+    registry = new ExecutorRegistry(InstantSource.system());
     // The registry may hear of a death only after the retry has begun, which then waits for the
     // news.
     mapAttempts = new MapAttempts(registry::isAlive);
@@ -62,7 +62,7 @@ public final class DriverSide implements DriverPlugin {
   private Serializable answer(Object message) {
     if (message instanceof ExecutorMaintenance.Introduction first) {
       registry.hasRelease(first.executor(), first.release());
-      registry.introduce(first.executor(), first.cache());
+      registry.introduce(first.executor());
       return null;
     } else if (message instanceof MapAttempts.Report report) {
       return mapAttempts.receive(report);
@@ -77,11 +77,13 @@ public final class DriverSide implements DriverPlugin {
     ExecutorMaintenance.Question question = (ExecutorMaintenance.Question) message;
     String executor = question.executor();
     registry.hasFree(executor, question.freeBytes());
+    if (question.workerPort() > 0) {
+      registry.listensOn(executor, question.workerPort());
+    }
+    Optional<ExecutorInfo> info = registry.infoOf(executor);
     return new ExecutorMaintenance.Answer(
-        registry.updateFor(executor),
-        registry.cachesState(executor)
-            ? ExecutorMaintenance.PERIOD
-            : ExecutorMaintenance.IDLE_PERIOD,
+        info.map(ExecutorInfo::executorHost).orElse(null),
+        info.map(ExecutorInfo::totalCores).orElse(0),
         registry.isDismissed(executor));
   }
 }

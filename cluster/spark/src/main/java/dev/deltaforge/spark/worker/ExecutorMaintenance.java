@@ -4,42 +4,42 @@ import dev.deltaforge.spark.host.AbandonedFolders;
 import dev.deltaforge.store.cache.CachedFiles;
 import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.worker.task.CacheWarmer;
-import dev.deltaforge.worker.task.FileList;
+import java.io.IOException;
 import java.io.Serializable;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import org.slf4j.LoggerFactory;
 
 /**
- * What an executor does between tasks: it asks the driver which files to cache, and frees its disk.
- * This is not a heartbeat: the driver concludes nothing if the calls stop.
+ * What an executor does between tasks: it starts its worker, reports to the driver, and frees its
+ * disk. This is not a heartbeat: the driver concludes nothing if the calls stop.
  */
 final class ExecutorMaintenance implements AutoCloseable {
-  static final Duration PERIOD = Duration.ofSeconds(2);
+  private static final Duration PERIOD = Duration.ofSeconds(2);
+  private static final Duration WHILE_STARTING = Duration.ofMillis(50);
 
-  /** The period of an executor that caches no state, as most in a large cluster do. */
-  static final Duration IDLE_PERIOD = Duration.ofSeconds(15);
+  record Introduction(String executor, String release) implements Serializable {}
 
-  /** What the driver hears first: in which folder of its host the executor has its cache. */
-  record Introduction(String executor, String cache, String release) implements Serializable {}
-
-  record Question(String executor, long freeBytes) implements Serializable {}
+  /** The port is 0 until it has a worker. */
+  record Question(String executor, long freeBytes, int workerPort) implements Serializable {}
 
   /**
    * What the driver answers.
    *
-   * @param files those that the cache should hold, or none if they are as before
-   * @param pause how long to wait before the next question
+   * @param host null until Spark has told the driver. An executor's plug-in cannot ask for it
    * @param isDismissed whether the executor was given back
    */
-  record Answer(FileList files, Duration pause, boolean isDismissed) implements Serializable {}
+  record Answer(String host, int cores, boolean isDismissed) implements Serializable {}
 
   /** A retired executor waits so long for a pause, since other tasks may need its output. */
   private static final Duration LONGEST_RETIREMENT = Duration.ofMinutes(10);
 
   private volatile Instant retiredAt;
+  private volatile Optional<ExecutorWorker> worker = Optional.empty();
   private final ExecutorResources resources;
   private final CacheWarmer warmer;
   private final Path scratch;
@@ -57,11 +57,13 @@ final class ExecutorMaintenance implements AutoCloseable {
     LoggerFactory.getLogger(ExecutorMaintenance.class)
         .warn("This executor will end, since {}.", reason);
     retiredAt = Instant.now();
+    worker.ifPresent(it -> it.worker().retire(reason));
   }
 
   @Override
   public void close() {
     thread.shutdownNow();
+    worker.ifPresent(ExecutorWorker::close);
   }
 
   private void repeat() {
@@ -95,18 +97,41 @@ final class ExecutorMaintenance implements AutoCloseable {
     try {
       resources.cache().ifPresent(CachedFiles::shrinkIfDiskIsFull);
       Question question =
-          new Question(resources.driver().executorID(), scratch.toFile().getUsableSpace());
+          new Question(
+              resources.driver().executorID(),
+              scratch.toFile().getUsableSpace(),
+              worker.map(it -> it.listener().port()).orElse(0));
       Answer answer = SparkCalls.ask(resources.driver(), question, Answer.class);
       if (answer.isDismissed() && hasOwnProcess()) {
         System.exit(0);
       }
-      if (!answer.files().isEmpty()) {
-        warmer.want(answer.files());
+      Optional<byte[]> secret = WorkerPlugin.linkSecret(resources.driver().conf());
+      if (secret.isEmpty() || worker.isPresent() || answer.isDismissed()) {
+        return PERIOD;
+      } else if (answer.host() != null) {
+        startWorker(secret.get(), answer);
       }
-      return answer.pause();
+      return WHILE_STARTING;
     } catch (RuntimeException e) {
       LoggerFactory.getLogger(ExecutorMaintenance.class).debug("Will ask the driver again", e);
       return PERIOD;
+    }
+  }
+
+  private void startWorker(byte[] secret, Answer own) {
+    try {
+      worker =
+          Optional.of(ExecutorWorker.start(resources, warmer, secret, own.host(), own.cores()));
+    } catch (IOException e) {
+      LoggerFactory.getLogger(ExecutorMaintenance.class)
+          .warn(
+              "This executor takes no small runs, since it cannot listen on {}: {}",
+              own.host(),
+              e.toString());
+      throw new UncheckedIOException(e);
+    }
+    if (thread.isShutdown()) {
+      worker.get().close();
     }
   }
 }

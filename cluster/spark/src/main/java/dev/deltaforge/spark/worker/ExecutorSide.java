@@ -46,9 +46,7 @@ final class ExecutorSide implements ExecutorPlugin {
     CompletableFuture.runAsync(Guard::install);
     try {
       scratch = Scratch.create(conf);
-      context.send(
-          new ExecutorMaintenance.Introduction(
-              context.executorID(), cache.disk().folder().toString(), Release.OWN));
+      context.send(new ExecutorMaintenance.Introduction(context.executorID(), Release.OWN));
 
     } catch (IOException e) {
       throw new UncheckedIOException(e);

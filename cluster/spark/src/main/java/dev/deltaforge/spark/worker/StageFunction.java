@@ -78,7 +78,7 @@ public record StageFunction<R extends Serializable>(
       BundleWriter writer = ran.writer();
       R result = ran.result();
       inject(FaultInjection.Moment.AFTER_WORK, spark);
-      List<Traffic> destinations = writer.finish(routing.driverBytesOfEach(tasks));
+      List<Traffic> destinations = writer.finish();
       BitSet twoHops = twoHops(task.shard(), destinations, resources.driver());
       outcomes.add(
           new Checksummed<>(

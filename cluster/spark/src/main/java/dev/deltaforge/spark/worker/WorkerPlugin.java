@@ -1,7 +1,10 @@
 package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.engine.watch.TaskSupervisor;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Optional;
 import org.apache.logging.log4j.ThreadContext;
 import org.apache.spark.SparkConf;
 import org.apache.spark.api.plugin.DriverPlugin;
@@ -16,14 +19,31 @@ public final class WorkerPlugin implements SparkPlugin {
 
   static final String STORE = "spark.deltaforge.store";
   static final String STORE_ID = "spark.deltaforge.store.id";
-  static final String PARTITIONS = "spark.deltaforge.store.partitions";
+
+  /** Spark hides a setting of such a name in its pages and logs. */
+  private static final String SECRET = "spark.deltaforge.workers.secret";
+
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Makes the application of {@code conf} work on that store. */
-  public static void install(SparkConf conf, String location, String storeId, int partitions) {
+  public static void install(SparkConf conf, String location, String storeId) {
     loadLogContext();
     String others = conf.contains("spark.plugins") ? "," + conf.get("spark.plugins") : "";
     conf.set("spark.plugins", WorkerPlugin.class.getName() + others);
-    conf.set(STORE, location).set(STORE_ID, storeId).set(PARTITIONS, partitions + "");
+    conf.set(STORE, location).set(STORE_ID, storeId);
+  }
+
+  /** Has each executor hold a worker, and returns the new secret of their links. */
+  public static byte[] hostWorkers(SparkConf conf) {
+    byte[] secret = new byte[32];
+    RANDOM.nextBytes(secret);
+    conf.set(SECRET, HexFormat.of().formatHex(secret));
+    return secret;
+  }
+
+  /** Returns that secret, or nothing if the executors hold no workers. */
+  public static Optional<byte[]> linkSecret(SparkConf conf) {
+    return Optional.ofNullable(conf.get(SECRET, null)).map(HexFormat.of()::parseHex);
   }
 
   /** Returns the CPU time for one input record. */

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.cluster.ExecutorInfo;
@@ -27,7 +26,7 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
   private static final Duration IDLE = Duration.ofMinutes(1);
 
   private Instant now = Instant.EPOCH;
-  private final ExecutorRegistry registry = new ExecutorRegistry(() -> now, PARTITIONS);
+  private final ExecutorRegistry registry = new ExecutorRegistry(() -> now);
   private final ExecutorDemand demand = new ExecutorDemand(registry, this, () -> now, IDLE);
   private final List<String> running = new ArrayList<>();
   private final List<String> released = new ArrayList<>();
@@ -39,7 +38,7 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
 
   @BeforeEach
   void start() {
-    registry.limitPreferredWorkers(4, SMALL_RUN);
+    registry.keep(4);
     registry.share(32);
     pass(Duration.ZERO);
   }
@@ -47,10 +46,8 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
   @Test
   void largeRunIsCutForExecutorsThatItHasYetToAskForAndSmallOneForThePreferredWorkers() {
     assertThat(running).hasSize(4);
-    assertThat(registry.capacity().shards(1 << 20, PARTITIONS)).isEqualTo(4);
-    assertThat(registry.isLarge(4)).isFalse();
-    assertThat(registry.capacity().shards(BUILD, PARTITIONS)).isEqualTo(32);
-    assertThat(registry.isLarge(32)).isTrue();
+    assertThat(registry.capacity(SMALL_RUN).shards(1 << 20, PARTITIONS)).isEqualTo(4);
+    assertThat(registry.capacity(SMALL_RUN).shards(BUILD, PARTITIONS)).isEqualTo(32);
   }
 
   @Test
@@ -73,22 +70,11 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
   }
 
   @Test
-  void smallRunsPutOffTheReturnButNotForEver() {
-    beginLargeRun();
-    registry.workInProgress().began(this, false, false);
-
-    pass(IDLE);
-    assertThat(running).hasSize(32);
-    pass(IDLE);
-    assertThat(running).hasSize(4);
-  }
-
-  @Test
   void requestThatAFullClusterNeverGrantedIsWithdrawn() {
     room = 4;
     beginLargeRun();
     assertThat(target).isEqualTo(32);
-    assertThat(registry.capacityHere().backgroundShards(PARTITIONS)).isEqualTo(3);
+    assertThat(Capacity.backgroundShards(registry.cores(), PARTITIONS)).isEqualTo(3);
     registry.workInProgress().ended(this);
 
     pass(IDLE);
@@ -117,9 +103,9 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
     pass(IDLE);
 
     beginLargeRun();
-    assertThat(registry.capacityHere().coresHere()).isEqualTo(4);
+    assertThat(registry.cores()).isEqualTo(4);
     end(running.get(0));
-    assertThat(registry.preferredNames()).noneMatch(name -> name.endsWith("/container4"));
+    assertThat(preferredWorkers()).doesNotContain("host4:5");
     released.forEach(this::end);
 
     assertThat(registry.exclusions().since(Instant.EPOCH))
@@ -168,15 +154,15 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
     beginLargeRun();
     registry.workInProgress().ended(this);
 
-    registry.limitPreferredWorkers(8, SMALL_RUN);
+    registry.keep(8);
     pass(IDLE);
     assertThat(running).hasSize(8);
     assertThat(started).isEqualTo(32);
 
-    registry.limitPreferredWorkers(2, SMALL_RUN);
+    registry.keep(2);
     pass(Duration.ZERO);
     assertThat(running).hasSize(2);
-    assertThat(registry.preferredNames()).hasSize(2);
+    assertThat(preferredWorkers()).hasSize(2);
   }
 
   /** A new container has another name, so nothing is gained by waiting for the old one. */
@@ -188,25 +174,6 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
 
     assertThat(running).hasSize(4);
     assertThat(preferredWorkers()).hasSize(4).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void replacementsTakeOverTheLostShardsAndNoOtherShardMoves() {
-    for (int round = 0; round < 20; round++) {
-      List<String> before = preferredWorkers();
-      List<String> lost = List.copyOf(running.subList(0, 1 + round % 2));
-      lost.forEach(this::end);
-
-      for (room = running.size() + 1; room <= 4; room++) {
-        pass(Duration.ZERO);
-        for (int shard = 0; shard < 4; shard++) {
-          if (!lost.contains(before.get(shard).replaceAll(".*_", ""))) {
-            assertThat(preferredWorkers().get(shard)).isEqualTo(before.get(shard));
-          }
-        }
-      }
-      assertThat(preferredWorkers()).doesNotHaveDuplicates();
-    }
   }
 
   @Override
@@ -228,7 +195,7 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
   }
 
   private void beginLargeRun() {
-    registry.workInProgress().began(this, true, true);
+    registry.workInProgress().began(this);
     demand.want(registry.executorsFor(PARTITIONS));
     pass(Duration.ZERO);
   }
@@ -240,7 +207,8 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
       String executor = "" + started;
       ExecutorInfo info = new ExecutorInfo("host" + started++ % 8, 1, Map$.MODULE$.empty());
       registry.onExecutorAdded(new SparkListenerExecutorAdded(0, executor, info));
-      registry.introduce(executor, "/container" + executor);
+      registry.introduce(executor);
+      registry.listensOn(executor, started);
       running.add(executor);
     }
   }
@@ -251,8 +219,6 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
   }
 
   private List<String> preferredWorkers() {
-    return IntStream.range(0, 4)
-        .mapToObj(shard -> registry.preferredLocations(shard, 4).get(0))
-        .toList();
+    return registry.workers().stream().map(it -> it.address().toString()).toList();
   }
 }

@@ -26,29 +26,21 @@ class StartupWaitTest {
 
   @Test
   void aMachineThatIsTwiceAsSlowIsWaitedFor() {
-    assertThat(startup.areAwaited(ofSeconds(8), 249, 250)).isTrue();
-    assertThat(startup.areAwaited(ofSeconds(15), 249, 250)).isTrue();
-    assertThat(startup.areAwaited(ofSeconds(16), 250, 250)).isFalse();
+    assertThat(startup.areAwaited(ofSeconds(8), 19, 20)).isTrue();
+    assertThat(startup.areAwaited(ofSeconds(15), 19, 20)).isTrue();
+    assertThat(startup.areAwaited(ofSeconds(16), 20, 20)).isFalse();
+  }
+
+  @Test
+  void theLastFewOfHundredsAreNotWaitedFor() {
+    assertThat(startup.areAwaited(ofSeconds(8), 240, 250)).isTrue();
+    assertThat(startup.areAwaited(ofSeconds(9), 245, 250)).isFalse();
   }
 
   @Test
   void aDeadMachineIsNotWaitedForLong() {
-    assertThat(startup.areAwaited(ofSeconds(40), 249, 250)).isTrue();
-    assertThat(startup.areAwaited(ofSeconds(51), 249, 250)).isFalse();
-  }
-
-  @Test
-  void theLastFewPreferredWorkersAreNotWaitedForLongIfTheirStandbysAreHere() {
-    assertThat(startup.areAwaited(ofSeconds(8), new ShardCoverage(125, 122, 3))).isTrue();
-    assertThat(startup.areAwaited(ofSeconds(11), new ShardCoverage(125, 122, 2))).isTrue();
-    assertThat(startup.areAwaited(ofSeconds(11), new ShardCoverage(125, 122, 3))).isFalse();
-  }
-
-  @Test
-  void manyMissingPreferredWorkersAreWaitedForThoughTheirStandbysAreHere() {
-    assertThat(startup.areAwaited(ofSeconds(8), new ShardCoverage(125, 100, 25))).isTrue();
-    assertThat(startup.areAwaited(ofSeconds(15), new ShardCoverage(125, 100, 25))).isTrue();
-    assertThat(startup.areAwaited(ofSeconds(16), new ShardCoverage(125, 125, 0))).isFalse();
+    assertThat(startup.areAwaited(ofSeconds(40), 19, 20)).isTrue();
+    assertThat(startup.areAwaited(ofSeconds(51), 19, 20)).isFalse();
   }
 
   @Test

@@ -11,22 +11,6 @@ class StragglersTest {
   private final Stragglers stragglers = new Stragglers();
 
   @Test
-  void aHostsPaceCountsLongStagesAndNoAttemptThatWasCutShort() {
-    IntStream.range(0, 5).forEach(task -> start(0, task, 0));
-    IntStream.range(2, 5).forEach(task -> stragglers.ended(0, task, true, 4000));
-    stragglers.ended(0, 0, true, 8000);
-    stragglers.ended(0, 1, false, 100);
-    IntStream.range(0, 5).forEach(task -> start(1, task, 0));
-    IntStream.range(0, 5).forEach(task -> stragglers.ended(1, task, true, 100L * task));
-    stragglers.settle(8000);
-
-    assertThat(stragglers.paces())
-        .containsEntry("host0", 2.0)
-        .containsEntry("host4", 1.0)
-        .doesNotContainKey("host1");
-  }
-
-  @Test
   void aFrozenMachineIsNamedWhileItsAttemptRunsAndOnlyUntilTheStageEnds() {
     IntStream.range(0, 1000).forEach(task -> start(0, task, 0));
     IntStream.range(1, 1000).forEach(task -> stragglers.ended(0, task, true, 400));

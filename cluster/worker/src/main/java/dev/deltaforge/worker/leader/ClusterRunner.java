@@ -192,7 +192,7 @@ public final class ClusterRunner implements Runner {
             settings.recordBudget(),
             settings.faults(),
             store.storage().route());
-    Crew crew = pool.crewOf(now.pairs(), now.listed(), shards);
+    Crew crew = pool.crewOf(now.pairs(), placement::listed, shards);
     var workflow = new WorkerWorkflow(crew, work, shards, Integer.MAX_VALUE, pool.deaths());
     synchronized (workflows) {
       workflows.add(workflow);
@@ -285,9 +285,9 @@ public final class ClusterRunner implements Runner {
                 && cores() < LEAST_GAIN * small));
   }
 
-  /** Twice the small number keeps each shard within one worker's range. */
+  /** A multiple of the small number keeps each shard's files within one owner's range. */
   private int wide(int shards, int partitions) {
     int small = smallShards();
-    return shards > small ? shards : Math.min(partitions, 2 * small);
+    return small == 0 ? shards : Math.min(partitions, small * Math.max(2, shards / small));
   }
 }

@@ -14,7 +14,6 @@ import dev.deltaforge.store.model.State;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -242,11 +241,6 @@ final class OnDemandRunner implements Runner {
     @Override
     public WorkflowStatus status() {
       return workflow.status();
-    }
-
-    @Override
-    public Map<String, Double> paces() {
-      return workflow.paces();
     }
 
     @Override

@@ -5,9 +5,9 @@ import dev.deltaforge.worker.link.Address;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -23,37 +23,34 @@ final class Pairing {
   static final Duration BEFORE_A_SPARE = Duration.ofMinutes(1);
 
   static final Duration BEFORE_A_NEW_CUT = Duration.ofMinutes(5);
+  private static final Duration WITHOUT_OWNERS = Duration.ofSeconds(10);
   private static final int TOLERATED_SHARE = 8;
-
-  /** Beyond this, one more worker adds more files and messages than it takes work off the rest. */
-  private static final int MOST_FOR_SPEED = 512;
-
-  private static final long BYTES_FOR_SPEED = 512L << 20;
-
-  /** What a worker's cache can hold beside its partner's share. */
-  private static final long MOST_BYTES = 4L << 30;
 
   private final int partitions;
   private final OptionalInt fixedWorkers;
-  private final int fewestWorkers;
   private final Map<Address, Long> awaySinceNanos = new HashMap<>();
   private Pairs pairs;
-  private long storeBytes;
+  private int deserved;
+  private boolean awaitsNobody;
 
   /** Whether any cache may have been filled by these pairs. */
   private boolean isSettled;
 
-  Pairing(Pairs recorded, int partitions, OptionalInt fixedWorkers, int fewestWorkers) {
+  Pairing(Pairs recorded, int partitions, OptionalInt fixedWorkers) {
     this.partitions = partitions;
     this.fixedWorkers = fixedWorkers;
-    this.fewestWorkers = fewestWorkers;
     pairs = recorded.shards() <= mostShards() ? recorded : Pairs.NONE;
     isSettled = pairs.shards() > 0;
   }
 
-  /** Notes a size that the store has, or is about to have. */
-  void growTo(long bytes) {
-    storeBytes = Math.max(storeBytes, bytes);
+  /** Notes how many workers the store deserves, or is about to. */
+  void growTo(int workers) {
+    deserved = Math.max(deserved, workers);
+  }
+
+  /** Says that the owners who are missing from the next list will never come back. */
+  void awaitNobody() {
+    awaitsNobody = true;
   }
 
   void settle() {
@@ -64,16 +61,6 @@ final class Pairing {
     return isSettled;
   }
 
-  /** Returns how many workers the store deserves. It is a power of two, so it seldom changes. */
-  int workers() {
-    int count = fewestWorkers;
-    while (count < partitions
-        && count * (count < MOST_FOR_SPEED ? BYTES_FOR_SPEED : MOST_BYTES) < storeBytes) {
-      count *= 2;
-    }
-    return fixedWorkers.orElse(count);
-  }
-
   /** Returns the pairs from now on. A worker is here if it is listed or answers. */
   Pairs update(List<Member> listed, Predicate<Address> answers, long nowNanos) {
     Map<Address, Member> members =
@@ -81,17 +68,20 @@ final class Pairing {
     Set<Address> away =
         pairs.owners().stream()
             .filter(it -> !members.containsKey(it) && !answers.test(it))
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     awaySinceNanos.keySet().retainAll(away);
-    away.forEach(it -> awaySinceNanos.putIfAbsent(it, nowNanos));
     if (listed.isEmpty()) {
       return pairs;
     }
+    long since = awaitsNobody ? nowNanos - BEFORE_A_NEW_CUT.toNanos() - 1 : nowNanos;
+    away.forEach(it -> awaySinceNanos.putIfAbsent(it, since));
+    awaitsNobody = false;
 
-    for (Address gone : away) {
-      boolean isDue = nowNanos - awaySinceNanos.get(gone) > BEFORE_A_SPARE.toNanos();
-      heirOf(gone, members, isDue).ifPresent(heir -> pairs = pairs.replacing(gone, heir));
-    }
+    // One on the same host finds the cache there, so it need not wait.
+    away.forEach(gone -> replace(gone, members, it -> it.address().host().equals(gone.host())));
+    away.stream()
+        .filter(gone -> nowNanos - awaySinceNanos.get(gone) > BEFORE_A_SPARE.toNanos())
+        .forEach(gone -> replace(gone, members, any -> true));
     long vacant =
         pairs.owners().stream()
             .filter(away::contains)
@@ -100,30 +90,33 @@ final class Pairing {
 
     List<Member> workers = List.copyOf(members.values());
     int mostOfOne = workers.stream().mapToInt(Member::threads).max().orElseThrow();
-    int wanted = shardsOn((long) workers() * mostOfOne);
+    int wanted = shardsOn((long) fixedWorkers.orElse(deserved) * mostOfOne);
     int possible = shardsOn(workers.stream().mapToLong(Member::threads).sum());
+    boolean isDeserted =
+        away.containsAll(pairs.owners())
+            && awaySinceNanos.values().stream()
+                .allMatch(it -> nowNanos - it > WITHOUT_OWNERS.toNanos());
     int tolerated = pairs.shards() / TOLERATED_SHARE;
     if (!isSettled
         || Math.min(wanted, possible) > pairs.shards() + tolerated
         || (fixedWorkers.isPresent() && wanted < pairs.shards())
-        || vacant > tolerated) {
+        || vacant > tolerated
+        || isDeserted) {
       pairs = Pairs.of(workers, Math.min(wanted, possible));
     }
     return pairs;
   }
 
-  /** One on the same host finds the cache there, so it need not wait. */
-  private Optional<Address> heirOf(Address gone, Map<Address, Member> members, boolean isDue) {
-    List<Address> pair = pairs.of(pairs.owners().indexOf(gone));
-    Member partner = members.get(pair.get(pair.size() - 1));
+  private void replace(Address gone, Map<Address, Member> members, Predicate<Member> mayInherit) {
     Set<Address> seated = Set.copyOf(pairs.owners());
-    Predicate<Member> isThere = it -> it.address().host().equals(gone.host());
-    return members.values().stream()
-        .filter(it -> !seated.contains(it.address()) && (isDue || isThere.test(it)))
-        .min(
-            Comparator.comparing((Member it) -> !isThere.test(it))
-                .thenComparingInt(it -> it.sharedFate(partner)))
-        .map(Member::address);
+    if (seated.contains(gone)) {
+      List<Address> pair = pairs.of(pairs.owners().indexOf(gone));
+      Member partner = members.get(pair.get(pair.size() - 1));
+      members.values().stream()
+          .filter(mayInherit.and(it -> !seated.contains(it.address())))
+          .min(Comparator.comparingInt(it -> it.sharedFate(partner)))
+          .ifPresent(heir -> pairs = pairs.replacing(gone, heir.address()));
+    }
   }
 
   private int shardsOn(long threads) {

@@ -3,7 +3,6 @@ package dev.deltaforge.worker.leader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.worker.link.Address;
 import java.util.Comparator;
@@ -17,18 +16,17 @@ import org.slf4j.LoggerFactory;
  * Keeps the {@link Pairs} in the store, as a line for each shard's owner, so that a new leader
  * finds the caches as they are. It is only a hint: if it is lost or stale, runs are slower.
  */
-record PairsRecord(Storage storage) {
+record PairsRecord(Storage storage, String folder) {
   private static final Logger LOG = LoggerFactory.getLogger(PairsRecord.class);
-  private static final String FOLDER = Folders.PAIRS;
 
   Pairs read() {
     try {
-      Optional<String> name = newestOf(storage.list(FOLDER));
+      Optional<String> name = newestOf(storage.list(folder));
       if (name.isEmpty()) {
         return Pairs.NONE;
       }
       byte[] text = new byte[(int) part(name.get(), 1)];
-      try (var file = storage.open(FOLDER + "/" + name.get())) {
+      try (var file = storage.open(folder + "/" + name.get())) {
         file.read(0, text, 0, text.length);
       }
       return new Pairs(new String(text, UTF_8).lines().map(Address::parse).toList());
@@ -43,12 +41,12 @@ record PairsRecord(Storage storage) {
     byte[] text =
         pairs.owners().stream().map(it -> it + "\n").collect(Collectors.joining()).getBytes(UTF_8);
     try {
-      storage.prepare(FOLDER);
-      List<String> older = storage.list(FOLDER);
+      storage.prepare(folder);
+      List<String> older = storage.list(folder);
       long number = newestOf(older).map(name -> part(name, 0) + 1).orElse(1L);
       // A reader must know a file's size, so the name tells it.
-      if (storage.putIfAbsent("%s/%s-%s".formatted(FOLDER, number, text.length), text)) {
-        storage.delete(older.stream().map(name -> FOLDER + "/" + name).toList());
+      if (storage.putIfAbsent("%s/%s-%s".formatted(folder, number, text.length), text)) {
+        storage.delete(older.stream().map(name -> folder + "/" + name).toList());
         return true;
       }
     } catch (DeltaForgeException e) {

@@ -3,9 +3,11 @@ package dev.deltaforge.worker.leader;
 import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Daemons;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.worker.link.Address;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +30,7 @@ final class Placement implements AutoCloseable {
   private final WorkerSource source;
   private final WorkerPool pool;
   private final Pairing pairing;
-  private final Optional<PairsRecord> record;
+  private final PairsRecord record;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Daemons.named("placement"));
   private volatile View view;
@@ -37,9 +39,13 @@ final class Placement implements AutoCloseable {
   Placement(WorkerSource source, WorkerPool pool, Store store, SmallRuns settings) {
     this.source = source;
     this.pool = pool;
-    record = Optional.of(new PairsRecord(store.storage())).filter(any -> source.outlivesLeaders());
-    recorded = record.map(PairsRecord::read).orElse(Pairs.NONE);
-    pairing = new Pairing(recorded, store.partitions(), settings.workers(), source.fewest());
+    record = new PairsRecord(store.storage(), listsAll() ? Folders.PAIRS : Folders.EXECUTOR_PAIRS);
+    recorded = record.read();
+    pairing = new Pairing(recorded, store.partitions(), settings.workers());
+    pairing.growTo(source.deservedBy(0));
+    if (!source.outlivesLeaders()) {
+      pairing.awaitNobody();
+    }
 
     // A server that has just started has no list yet, but the recorded workers may well answer.
     long start = System.nanoTime();
@@ -58,6 +64,10 @@ final class Placement implements AutoCloseable {
     return pairing.isSettled() && view.pairs.shards() > 0 ? view : refresh();
   }
 
+  List<Member> listed() {
+    return view.listed;
+  }
+
   /** Returns whether large work has no other workers than the listed ones. */
   boolean listsAll() {
     return source.outlivesLeaders();
@@ -72,8 +82,7 @@ final class Placement implements AutoCloseable {
 
   /** Notes a size that the store has, or is about to have. */
   synchronized void growTo(long bytes) {
-    pairing.growTo(bytes);
-    source.want(pairing.workers());
+    pairing.growTo(source.deservedBy(bytes));
     refresh();
   }
 
@@ -84,9 +93,21 @@ final class Placement implements AutoCloseable {
 
   private synchronized View refresh() {
     List<Member> listed = source.members();
-    Pairs pairs = pairing.update(listed, pool::hears, System.nanoTime());
+    Pairs pairs =
+        pairing.update(listed, it -> source.outlivesLeaders() && pool.hears(it), System.nanoTime());
     pool.tend(pairs, listed);
-    boolean isInReach = !listed.isEmpty() || pairs.owners().stream().anyMatch(pool::hears);
+    if (view != null && pairing.isSettled() && view.pairs.shards() == pairs.shards()) {
+      Set<Address> before = Set.copyOf(view.pairs.owners());
+      pairs.owners().stream()
+          .filter(heir -> !before.contains(heir))
+          .forEach(heir -> pool.to(heir).standing().putOnProbation());
+    }
+
+    // A team's network may keep the leader from the executors' workers. Then Spark does it all.
+    boolean isInReach =
+        source.outlivesLeaders()
+            ? !listed.isEmpty() || pairs.owners().stream().anyMatch(pool::hears)
+            : listed.stream().anyMatch(it -> pool.reaches(it.address()));
     view = new View(isInReach ? pairs : Pairs.NONE, listed);
     return view;
   }
@@ -100,7 +121,7 @@ final class Placement implements AutoCloseable {
           return;
         }
       }
-      if (record.map(it -> it.write(now)).orElse(true)) {
+      if (record.write(now)) {
         LOG.info("Small runs have {} shards, on these workers: {}", now.shards(), now.owners());
         recorded = now;
       }

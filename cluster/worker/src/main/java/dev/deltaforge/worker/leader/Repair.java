@@ -70,7 +70,7 @@ final class Repair {
               .toList();
       Optional<Connection> holder = holders.stream().filter(Connection::answers).findFirst();
       if (holder.isEmpty() && (!isPatient || holders.isEmpty())) {
-        holders.forEach(it -> it.standing().heldUp());
+        holders.forEach(it -> it.standing().putOnProbation());
         return false;
       } else if (holder.isPresent() && !awaited.contains(holder.get())) {
         lack.asked.add(holder.get());

@@ -49,6 +49,9 @@ final class StageRun<R extends Serializable> {
 
   private static final Duration WITHOUT_ANY_WORKER = Duration.ofSeconds(15);
 
+  /** A record that kills is found only if this leader goes on counting the deaths. */
+  private static final Duration FOR_A_REPLACEMENT = Duration.ofSeconds(60);
+
   /** A task that has no result yet. */
   private static final class Pending {
     final Task<?> task;
@@ -146,7 +149,8 @@ final class StageRun<R extends Serializable> {
     if (tries.values().stream().anyMatch(it -> isHeard(it.worker))
         || pending.values().stream().anyMatch(this::mustWait)) {
       lastWithWorkersNanos = System.nanoTime();
-    } else if (System.nanoTime() - lastWithWorkersNanos > WITHOUT_ANY_WORKER.toNanos()) {
+    } else if (System.nanoTime() - lastWithWorkersNanos
+        > (workflow.deaths.hasDeaths() ? FOR_A_REPLACEMENT : WITHOUT_ANY_WORKER).toNanos()) {
       abandon(
           new NoExecutorException(
               "No worker answers for stage '%s'. Nothing was published; run again."

@@ -46,8 +46,7 @@ final class Standing {
     }
   }
 
-  /** Notes that it did not get an attempt's blocks in time, or held them back. */
-  synchronized void heldUp() {
+  synchronized void putOnProbation() {
     owe(MOST_DEBT);
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -56,6 +57,13 @@ public final class WorkerPool implements AutoCloseable {
     return connection.answers() && connection.link().framesHeard() > 0;
   }
 
+  /** Returns whether a worker has been heard on its open connection, or may be in a moment. */
+  boolean reaches(Address worker) {
+    Connection connection = to(worker);
+    return connection.answers()
+        || (connection.link().framesHeard() > 0 && !connection.link().isClosed());
+  }
+
   /** Probes the owners, and closes the connections to all but them and the listed workers. */
   void tend(Pairs pairs, Collection<Member> listed) {
     Set<Address> kept = new HashSet<>(pairs.owners());
@@ -73,10 +81,7 @@ public final class WorkerPool implements AutoCloseable {
     }
   }
 
-  Crew crewOf(Pairs pairs, List<Member> listed, int shards) {
-    // The owners' code is warm, so they come before the spare workers.
-    List<Address> spares =
-        listed.stream().map(Member::address).filter(it -> !pairs.owners().contains(it)).toList();
+  Crew crewOf(Pairs pairs, Supplier<List<Member>> listed, int shards) {
     return new Crew() {
       @Override
       public List<Connection> pair(int shard) {
@@ -89,8 +94,11 @@ public final class WorkerPool implements AutoCloseable {
       @Override
       public Stream<Connection> others(int shard) {
         int own = pairs.shardAt(shard, shards);
-        return Stream.concat(from(own + 2, pairs.owners()), from(own, spares))
-            .map(WorkerPool.this::to);
+        // The owners' code is warm, so they come before the spare workers.
+        Stream<Address> spares =
+            Stream.of(listed)
+                .flatMap(it -> from(own, it.get().stream().map(Member::address).toList()));
+        return Stream.concat(from(own + 2, pairs.owners()), spares).map(WorkerPool.this::to);
       }
 
       @Override

@@ -15,11 +15,19 @@ public interface WorkerSource {
     return true;
   }
 
-  /** Returns how many the smallest store deserves. */
-  default int fewest() {
-    return FEWEST;
+  /** Returns how many of them a store of this size deserves. */
+  default int deservedBy(long storeBytes) {
+    // Beyond 512, one more worker adds more files and messages than it takes work off the rest.
+    int forSpeed = Math.min(512, toHold(storeBytes, 512L << 20, FEWEST));
+    return toHold(storeBytes, 4L << 30, forSpeed);
   }
 
-  /** Says how many the store deserves now. */
-  default void want(int workers) {}
+  /** Returns {@code fewest}, doubled until they can hold a store. So the number seldom changes. */
+  static int toHold(long storeBytes, long bytesOfEach, int fewest) {
+    int count = fewest;
+    while (count < Short.MAX_VALUE && (double) count * bytesOfEach < storeBytes) {
+      count *= 2;
+    }
+    return count;
+  }
 }

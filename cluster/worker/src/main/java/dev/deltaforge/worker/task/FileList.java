@@ -12,15 +12,10 @@ import java.util.List;
  * @param standby those of its partners' shards
  */
 public record FileList(List<FileToCache> own, List<FileToCache> standby) implements Serializable {
-  public static final FileList NONE = new FileList(List.of(), List.of());
 
   /** Returns lists to add to. */
   public static FileList empty() {
     return new FileList(new ArrayList<>(), new ArrayList<>());
-  }
-
-  public boolean isEmpty() {
-    return own.isEmpty() && standby.isEmpty();
   }
 
   /**

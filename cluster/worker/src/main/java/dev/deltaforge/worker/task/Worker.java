@@ -33,9 +33,19 @@ public final class Worker implements AutoCloseable {
   private final AtomicInteger openWorkflows = new AtomicInteger();
   private volatile Messages.Retires retires;
 
-  /** Takes over the host. {@code otherQuestions} must not wait. */
+  /** Makes one whose process has no other tasks. */
   public Worker(
       TaskHost host,
+      Storage storage,
+      byte[] secret,
+      BiConsumer<Link, Link.Question> otherQuestions) {
+    this(host, new CacheWarmer(host::cachedFiles), storage, secret, otherQuestions);
+  }
+
+  /** Takes over the host and the warmer. {@code otherQuestions} must not wait. */
+  public Worker(
+      TaskHost host,
+      CacheWarmer warmer,
       Storage storage,
       byte[] secret,
       BiConsumer<Link, Link.Question> otherQuestions) {
@@ -43,7 +53,7 @@ public final class Worker implements AutoCloseable {
     this.storage = storage;
     this.otherQuestions = otherQuestions;
     exchange = new Exchange(host::newSpool, secret);
-    warmer = new CacheWarmer(host::cachedFiles);
+    this.warmer = warmer;
   }
 
   /** Returns the receiver for one more link. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class PairingTest {
   private static final long GIB = 1L << 30;
+  private static final WorkerSource SOURCE = List::of;
 
   private Pairing pairing = pairingOf(Pairs.NONE);
   private long nanos;
@@ -42,11 +43,11 @@ class PairingTest {
     assertThat(update(listed).shards()).isEqualTo(32);
     pairing.settle();
 
-    pairing.growTo(100 * GIB);
+    pairing.growTo(SOURCE.deservedBy(100 * GIB));
     assertThat(update(listed).shards()).isEqualTo(250);
-    pairing.growTo(2000 * GIB);
+    pairing.growTo(SOURCE.deservedBy(2000 * GIB));
     assertThat(update(listed).shards()).isEqualTo(500);
-    pairing.growTo(4000 * GIB);
+    pairing.growTo(SOURCE.deservedBy(4000 * GIB));
     assertThat(update(listed).shards()).isEqualTo(1000);
   }
 
@@ -89,7 +90,7 @@ class PairingTest {
     List<Member> listed = workers(12, 1);
     Pairs pairs = update(listed);
     try (Storage storage = Storage.at(folder.toString())) {
-      var record = new PairsRecord(storage);
+      var record = new PairsRecord(storage, Folders.PAIRS);
       assertThat(record.read()).isEqualTo(Pairs.NONE);
       assertThat(record.write(Pairs.of(listed, 3)) && record.write(pairs)).isTrue();
       assertThat(storage.list(Folders.PAIRS)).hasSize(1);
@@ -102,8 +103,25 @@ class PairingTest {
     }
   }
 
+  @Test
+  void aNewApplicationsExecutorsTakeTheShardsThatTheirHostsHad() {
+    List<Member> listed = workers(17, 1);
+    Pairs before = update(listed.subList(0, 16));
+    pairing = pairingOf(before);
+    pairing.awaitNobody();
+    listed.replaceAll(it -> new Member(new Address(it.address().host(), 999), "", 1, 0));
+
+    Pairs after = update(listed.subList(1, 17));
+
+    assertThat(after.owners().stream().map(Address::host))
+        .containsExactlyElementsOf(
+            before.owners().stream().map(it -> it.host().replace("host-0", "host-16")).toList());
+  }
+
   private static Pairing pairingOf(Pairs recorded) {
-    return new Pairing(recorded, 2000, OptionalInt.empty(), WorkerSource.FEWEST);
+    var made = new Pairing(recorded, 2000, OptionalInt.empty());
+    made.growTo(SOURCE.deservedBy(0));
+    return made;
   }
 
   private Pairs update(List<Member> listed) {

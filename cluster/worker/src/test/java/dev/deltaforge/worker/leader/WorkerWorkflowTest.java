@@ -370,7 +370,7 @@ class WorkerWorkflowTest {
     awaitWorkers();
     Pairs pairs = new Pairs(members.stream().map(Member::address).toList());
     return new WorkerWorkflow(
-        pool.crewOf(pairs, members, shards), WORK, shards, shards, pool.deaths());
+        pool.crewOf(pairs, () -> members, shards), WORK, shards, shards, pool.deaths());
   }
 
   /**

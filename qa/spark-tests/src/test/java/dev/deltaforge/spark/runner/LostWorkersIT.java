@@ -208,15 +208,12 @@ class LostWorkersIT {
   }
 
   private void connect(String... settings) {
-    var all = Stream.concat(Stream.of("shuffle.driverBytes=0"), Stream.of(settings));
     store = Store.create(new LocalStorage(folder.resolve("store")), WORKERS);
     runner =
         new SparkRunner(
             cluster.url(),
             store,
-            cluster
-                .applicationSettings(all.toArray(String[]::new))
-                .set("spark.speculation", "false"));
+            cluster.applicationSettings(settings).set("spark.speculation", "false"));
     await(() -> runner.workers().size() == WORKERS);
   }
 

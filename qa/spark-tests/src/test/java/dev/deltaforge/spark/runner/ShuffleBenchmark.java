@@ -22,18 +22,15 @@ final class ShuffleBenchmark {
   private static final int ROUNDS = 5;
 
   private enum Way {
-    DRIVER("1g", Integer.MAX_VALUE, 1),
-    ONE_HOP("0", Integer.MAX_VALUE, 1),
-    TWO_HOPS("0", 0, 1),
+    ONE_HOP(Integer.MAX_VALUE, 1),
+    TWO_HOPS(0, 1),
 
-    TWO_HOPS_BY_WAY_OF_THE_NEXT_STAGE("0", 0, 2);
+    TWO_HOPS_BY_WAY_OF_THE_NEXT_STAGE(0, 2);
 
-    final String driverBytes;
     final int directPeers;
     final int stagesAhead;
 
-    Way(String driverBytes, int directPeers, int stagesAhead) {
-      this.driverBytes = driverBytes;
+    Way(int directPeers, int stagesAhead) {
       this.directPeers = directPeers;
       this.stagesAhead = stagesAhead;
     }
@@ -48,9 +45,7 @@ final class ShuffleBenchmark {
     try (Standalone cluster = new Standalone(folder, workers);
         Store store = Store.create(new LocalStorage(folder.resolve("store")), shards)) {
       for (Way way : Way.values()) {
-        SparkConf settings =
-            cluster.applicationSettings(
-                "shuffle.driverBytes=" + way.driverBytes, "shuffle.directPeers=" + way.directPeers);
+        SparkConf settings = cluster.applicationSettings("shuffle.directPeers=" + way.directPeers);
         try (Runner runner = new SparkRunner(cluster.url(), store, settings)) {
           while (runner.workers().size() < workers) {
             LockSupport.parkNanos(Duration.ofMillis(100).toNanos());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.deltaforge.engine.cost.SlowHosts;
 import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.ShuffleBlock;
@@ -16,15 +15,11 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.TaskCounts;
-import dev.deltaforge.spark.placement.ExecutorRegistry;
 import dev.deltaforge.spark.runner.SyntheticWorkflow.Load;
 import dev.deltaforge.spark.runner.SyntheticWorkflow.Receipt;
 import dev.deltaforge.spark.worker.DriverSide;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.LocalStorage;
-import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentFile;
 import dev.deltaforge.zset.SegmentReader;
@@ -32,16 +27,11 @@ import dev.deltaforge.zset.SegmentWriter;
 import dev.deltaforge.zset.SegmentWriter.Layout;
 import java.io.File;
 import java.io.Serializable;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +42,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -95,21 +84,16 @@ class SparkRunnerTest {
   }
 
   @ParameterizedTest(name = "{0}")
-  @CsvSource({
-    "through the driver, 16m, 48, false, 0",
-    "in one hop, 0, 48, true, 0",
-    "in two hops, 0, 1, true, 22"
-  })
-  void eachShardGetsJustWhatWasSentToIt(
-      String way, String driverBytes, String directPeers, boolean shuffled, int relayTasks) {
-    start("shuffle.driverBytes=" + driverBytes, "shuffle.directPeers=" + directPeers);
+  @CsvSource({"in one hop, 48, 0", "in two hops, 1, 22"})
+  void eachShardGetsJustWhatWasSentToIt(String way, String directPeers, int relayTasks) {
+    start("shuffle.directPeers=" + directPeers);
     try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, 11, TINY)) {
       synthetic.run(0, 2, 255);
       synthetic.run(2, List.of(9, 0, 4), 255);
       List<Receipt> last = synthetic.run(255);
       synthetic.run(255, List.of(3));
 
-      assertThat(last).allMatch(receipt -> receipt.fetchedBytes() > 0 == shuffled);
+      assertThat(last).allMatch(receipt -> receipt.fetchedBytes() > 0);
       assertThat(synthetic.counts())
           .isEqualTo(new TaskCounts(26 + relayTasks, 0, 0, (11 * 2 + 3) * 11 * 2));
     }
@@ -118,7 +102,7 @@ class SparkRunnerTest {
   @ParameterizedTest(name = "faults.fail={0}")
   @CsvSource({"0", "0.2"})
   void aStageWithATaskInEveryShardMakesTheFirstHopOfOutputThatPassesOverIt(String failing) {
-    start("shuffle.driverBytes=0", "shuffle.directPeers=1", "faults.fail=" + failing);
+    start("shuffle.directPeers=1", "faults.fail=" + failing);
     try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, 5, TINY)) {
       synthetic.run(0, 2, 4);
       synthetic.run(1, 3);
@@ -134,40 +118,8 @@ class SparkRunnerTest {
   }
 
   @Test
-  void aStateThatIsPublishedWhileTheRunnerReadsTheStoreDecidesThePlacement() {
-    Storage disk = new LocalStorage(folder);
-    var duringRead = new AtomicReference<Runnable>(() -> {});
-    InvocationHandler hooked =
-        (proxy, method, arguments) -> {
-          duringRead.getAndSet(() -> {}).run();
-          return method.getName().equals("folders")
-              ? Optional.of(proxy)
-              : method.invoke(disk, arguments);
-        };
-    Class<?>[] types = {FolderStorage.class};
-    store =
-        Store.create(
-            (Storage) Proxy.newProxyInstance(getClass().getClassLoader(), types, hooked), 32);
-    runner = new SparkRunner("local[1]", store, Standalone.settings());
-    ExecutorRegistry registry = DriverSide.current().registry();
-    Map<String, Double> paces = new HashMap<>();
-    for (int i = 0; i < 100; i++) {
-      var info = new ExecutorInfo("host" + i, 1, Map$.MODULE$.empty());
-      registry.onExecutorAdded(new SparkListenerExecutorAdded(0, "" + i, info));
-      registry.introduce("" + i, "cache");
-      paces.put("host" + i, i < 40 ? 2.0 : 1.0);
-    }
-    List<String> before = runner.preferredWorkers();
-    duringRead.set(() -> runner.expect(SlowHosts.rate(State.EMPTY, paces)));
-
-    assertThat(runner.shards(1, 32)).isEqualTo(32);
-
-    assertThat(runner.preferredWorkers()).isNotEqualTo(before);
-  }
-
-  @Test
   void droppingAShuffleSparesTheOneThatItWasMadeFrom() {
-    start("shuffle.driverBytes=0");
+    start();
     try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, 3, TINY)) {
       synthetic.run(0, 1, 4);
       synthetic.run(1, 2);
@@ -181,7 +133,7 @@ class SparkRunnerTest {
 
   @Test
   void aShardHearsOnceFromTasksThatChooseOneHopAndFromThoseThatChooseTwo() {
-    start("shuffle.driverBytes=0", "shuffle.directPeers=1", "faults.fail=0.2");
+    start("shuffle.directPeers=1", "faults.fail=0.2");
     // Pieces of 64 KiB on average, so that the tasks differ on whether theirs are small.
     try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, 12, new Load(1, 75_000))) {
       synthetic.run(0, 1);
@@ -194,7 +146,7 @@ class SparkRunnerTest {
   /** Shard 0 would pass from two hops to one, and be heard twice. Shard 1 would not be heard. */
   @Test
   void aRerunBetweenTheTwoHopsKeepsToTheWayOfItsFirstAttempt() throws Exception {
-    start("shuffle.driverBytes=0", "shuffle.directPeers=1");
+    start("shuffle.directPeers=1");
     Path lost = folder.resolve("lost");
     List<Integer> shards = List.of(0, 1, 2, 3);
     try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, shards.size())) {
@@ -244,7 +196,7 @@ class SparkRunnerTest {
 
   @Test
   void sparkRunsNoTaskBesidesTheEnginesOwn() {
-    start("shuffle.driverBytes=0");
+    start();
     try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, 3, TINY)) {
       synthetic.run(0, 1);
       synthetic.run(1, 2);
@@ -303,7 +255,7 @@ class SparkRunnerTest {
 
   @Test
   void failedAttemptsAreRetriedCountedAndHeardOnce() {
-    start("faults.fail=0.2", "shuffle.driverBytes=0", "shuffle.directPeers=1");
+    start("faults.fail=0.2", "shuffle.directPeers=1");
     try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, 20, TINY)) {
       synthetic.run(0, 1, 2);
       synthetic.run(1, 2);
@@ -449,7 +401,7 @@ class SparkRunnerTest {
 
   @Test
   void workflowsRunSideBySideAndCountApart() {
-    start("shuffle.driverBytes=0");
+    start();
     Stream.of(3, 5, 8)
         .map(
             shards ->
@@ -632,7 +584,7 @@ class SparkRunnerTest {
   @ParameterizedTest(name = "byte {0}")
   @ValueSource(ints = {0, 2, 9, 30, 500})
   void aDamagedShuffleFileIsMadeAgain(int damagedByte) throws Exception {
-    start("shuffle.driverBytes=0");
+    start();
     try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, 1, new Load(20, 200))) {
       synthetic.run(0, 1);
       File data =
@@ -655,7 +607,7 @@ class SparkRunnerTest {
   @ParameterizedTest(name = "vanishes={0}")
   @ValueSource(booleans = {false, true})
   void theJobIsBlamedOnlyIfItsTaskGotAllBlocks(boolean vanishes) {
-    start("shuffle.driverBytes=0");
+    start();
     try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, 1)) {
       workflow.run(new Stage<>(0, "send", List.of(1), List.of(new Unsteady(0, false))));
       if (vanishes) {
@@ -676,7 +628,7 @@ class SparkRunnerTest {
   @ParameterizedTest(name = "differently={0}")
   @ValueSource(booleans = {false, true})
   void aWorkflowNoticesThatLostOutputWasMadeDifferently(boolean differently) {
-    start("shuffle.driverBytes=0");
+    start();
     try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, 1)) {
       workflow.run(new Stage<>(0, "send", List.of(1), List.of(new Unsteady(0, differently))));
       ((MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker())

@@ -115,7 +115,7 @@ class StandaloneIT {
   @CsvSource({"KILL, 48", "STOP, 1"})
   void outputLostBetweenStagesIsMadeAgainAndCountsOnce(String signal, String peers)
       throws Exception {
-    connect("shuffle.driverBytes=0", "shuffle.directPeers=" + peers, NO_REPLICAS);
+    connect("shuffle.directPeers=" + peers, NO_REPLICAS);
     try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, WORKERS, TINY)) {
       synthetic.run(0, 1, 3);
       long victim = synthetic.run(1, 2).get(0).process();
@@ -132,7 +132,7 @@ class StandaloneIT {
 
   @Test
   void outputThatIsLostHalfwayIsMadeAgainAndCountsOnce() throws Exception {
-    connect("shuffle.driverBytes=0", "shuffle.directPeers=1", NO_REPLICAS);
+    connect("shuffle.directPeers=1", NO_REPLICAS);
     try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, WORKERS, TINY)) {
       synthetic.run(0, 2);
       long victim = synthetic.run(1, 3).get(0).process();
@@ -256,7 +256,7 @@ class StandaloneIT {
 
   @Test
   void theEngineIsExactAndIncrementalThoughTasksFailAndAreSpeculated() throws IOException {
-    connect("faults.fail=0.05", "faults.stall=0.05", "shuffle.driverBytes=64k");
+    connect("faults.fail=0.05", "faults.stall=0.05");
     TaskCounts tasks = TaskCounts.NONE;
     try (Store reference = Store.create(new LocalStorage(folder.resolve("other")), PARTITIONS);
         Runner threads = new ThreadRunner(reference.storage(), 2)) {
@@ -306,7 +306,7 @@ class StandaloneIT {
 
   @Test
   void aChangedJobKeepsItsStateAndIsExactThoughTasksFailAndAreSpeculated() throws IOException {
-    connect("faults.fail=0.1", "faults.stall=0.2", "shuffle.driverBytes=64k");
+    connect("faults.fail=0.1", "faults.stall=0.2");
     Engine engine = Lifecycle.engine(store, runner);
     engine.run(submit(store, writeBatch(0, 20_000)), Mode.AUTO);
     submit(store, writeBatch(1, 200));
@@ -349,7 +349,7 @@ class StandaloneIT {
 
   @Test
   void aRollbackIsExactThoughTasksFailAndAreSpeculated() throws IOException {
-    connect("faults.fail=0.1", "faults.stall=0.2", "shuffle.driverBytes=64k");
+    connect("faults.fail=0.1", "faults.stall=0.2");
     Engine engine = Lifecycle.engine(store, runner);
     JobCode job = null;
     for (int batch = 0; batch < 3; batch++) {
@@ -375,7 +375,7 @@ class StandaloneIT {
 
   @Test
   void badRecordsAreQuarantinedOnceEachThoughTasksFailAndAreSpeculated() throws IOException {
-    connect("faults.fail=0.1", "faults.stall=0.2", "shuffle.driverBytes=64k");
+    connect("faults.fail=0.1", "faults.stall=0.2");
     Engine engine = Lifecycle.engine(store, runner, new PoisonPolicy(100));
     JobCode job = Jobs.deploy(store, Picky.class.getName(), List.of(cluster.testJar()));
     for (int batch = 0; batch < 2; batch++) {
@@ -395,7 +395,7 @@ class StandaloneIT {
 
   @Test
   void aCostlyMapHasOneAnswerForEachValueThoughTasksFailAreSpeculatedAndDie() throws IOException {
-    connect("faults.fail=0.15", "faults.stall=0.04", "shuffle.driverBytes=0", NO_REPLICAS);
+    connect("faults.fail=0.15", "faults.stall=0.04", NO_REPLICAS);
     Engine engine = Lifecycle.engine(store, runner);
     JobCode job = submitWords(3, id -> id == 7 ? RandomAnswers.FATAL : "w" + id % 3000);
 
@@ -464,7 +464,7 @@ class StandaloneIT {
 
   @Test
   void onFullDisksUsedOutputGoesEarlyAndALossThenRepeatsTheStagesBefore() throws Exception {
-    connect("shuffle.driverBytes=0", NO_REPLICAS);
+    connect(NO_REPLICAS);
     DriverSide.current().registry().disks().hasFree("a full disk", "its host", 0);
     try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, WORKERS, TINY)) {
       synthetic.run(0, 1);

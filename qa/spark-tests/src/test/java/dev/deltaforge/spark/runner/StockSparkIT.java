@@ -72,7 +72,7 @@ class StockSparkIT {
   @CsvSource({"KILL, 48", "KILL, 1", "STOP, 48"})
   void aRunGivesTheRightDigestsThoughAnExecutorIsLostInTheMiddleOfIt(String signal, String peers)
       throws Exception {
-    connect("shuffle.driverBytes=0", "shuffle.directPeers=" + peers);
+    connect("shuffle.directPeers=" + peers);
     Path armed = folder.resolve("armed");
     try (Store reference = Store.create(new LocalStorage(folder.resolve("other")), PARTITIONS);
         Runner threads = new ThreadRunner(reference.storage(), 2)) {
@@ -96,7 +96,7 @@ class StockSparkIT {
 
   @Test
   void outputThatIsLostHalfwayIsMadeAgainAndCountsOnce() throws Exception {
-    connect("shuffle.driverBytes=0", "shuffle.directPeers=1");
+    connect("shuffle.directPeers=1");
     assertThat(SparkContext.getOrCreate().getConf().get("spark.jars")).doesNotContain("shuffle");
     try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, WORKERS, new Load(3, 50))) {
       synthetic.run(0, 2);

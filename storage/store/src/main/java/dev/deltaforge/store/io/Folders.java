@@ -39,6 +39,9 @@ public final class Folders {
   /** Which workers run each shard of a small run. Only a hint, which no backup has. */
   public static final String PAIRS = "pairs";
 
+  /** The same, where the workers are in Spark's executors. */
+  public static final String EXECUTOR_PAIRS = "pairs-of-executors";
+
   /** The jars of jobs. Never cleaned. */
   public static final String JOBS = "jobs";
 

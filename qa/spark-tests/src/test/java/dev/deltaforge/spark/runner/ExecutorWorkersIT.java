@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.engine.cost.SlowHosts;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
@@ -21,27 +20,18 @@ import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.spark.runner.StandaloneIT.Words;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
-import dev.deltaforge.store.model.State;
 import dev.deltaforge.worker.task.FileToCache;
 import java.io.IOException;
 import java.io.Serializable;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
-import org.apache.spark.SparkEnv;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -50,11 +40,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Tasks run where their state is cached, also after a fault. Each test has a cluster of its own.
+ * Small runs go to the workers in the executors of a stock Spark. Each test has a cluster of its
+ * own.
  */
 @Timeout(300)
 @Tag("long")
-class PreferredWorkersIT {
+class ExecutorWorkersIT {
   private static final int WORKERS = 3;
   private static final int PARTITIONS = 6;
 
@@ -67,7 +58,7 @@ class PreferredWorkersIT {
   void start() throws Exception {
     cluster = new Standalone(folder.resolve("spark"), WORKERS);
     store = Store.create(new LocalStorage(folder.resolve("store")), PARTITIONS);
-    connect(patientSettings().set("spark.speculation", "false"));
+    connect(cluster.applicationSettings());
   }
 
   @AfterEach
@@ -78,55 +69,50 @@ class PreferredWorkersIT {
   }
 
   @Test
-  void substitutesFetchALostWorkersStateBeforeAnyRunAsksForIt() throws Exception {
-    List<FileToCache> files = build();
-    ProcessHandle lost;
-    try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, WORKERS)) {
-      lost = ProcessHandle.of(run(workflow, new Naming(0)).process()).orElseThrow();
-    }
-
-    Standalone.signal("STOP", lost.parent().orElseThrow().pid());
-    Standalone.signal("STOP", lost.pid());
-    cluster.emptyCaches();
-    runner.expect(store.state(1));
-
-    while (files.stream().anyMatch(file -> cluster.copies(store, file) == 0)) {
-      Thread.sleep(100);
-    }
-    assertThat(runner.workers()).hasSize(WORKERS - 1);
-  }
-
-  @Test
-  void derivedStateIsCachedTwiceBeforeAnyoneIsLost() throws Exception {
+  void partnersCacheAllOfEachOthersFilesBeforeAnyoneIsLost() throws Exception {
     List<FileToCache> files = build();
 
     runner.expect(store.state(1));
 
-    List<FileToCache> derived =
-        files.stream().filter(file -> Folders.isDerived(file.path())).toList();
-    assertThat(derived).hasSizeGreaterThanOrEqualTo(WORKERS);
-    while (derived.stream().anyMatch(file -> cluster.copies(store, file) < 2)) {
+    assertThat(files).hasSizeGreaterThanOrEqualTo(2 * WORKERS);
+    while (files.stream().anyMatch(file -> cluster.copies(store, file) < 2)) {
       Thread.sleep(100);
     }
-    assertThat(files)
-        .filteredOn(file -> !derived.contains(file))
-        .allMatch(file -> cluster.copies(store, file) == 1);
   }
 
   @Test
-  void aSpeculativeAttemptRunsOnTheStandby() throws InterruptedException {
+  void aFrozenOrKilledExecutorsTasksGoToItsPartnerAndItsHeirGetsThemBack() throws Exception {
+    List<Executor> before = executorOfEachShard();
+    assertThat(before).doesNotHaveDuplicates().noneMatch(Executor::isSparkTask);
+
+    Standalone.signal("STOP", before.get(0).process());
+    assertThat(executorOfEachShard().get(0)).isEqualTo(before.get(1));
+
+    Standalone.signal("KILL", before.get(0).process());
+    while (before.contains(executorOfEachShard().get(0))) {
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
+  void aNewLeaderGivesEachHostTheShardThatItHad() throws Exception {
+    build();
+    List<String> before = hostsOfShards();
     runner.close();
-    connect(patientSettings().set("spark.speculation.minTaskRuntime", "300ms"));
-    try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, WORKERS)) {
-      for (int round = 0; round < 3 * WORKERS; round++) {
-        int shard = round % WORKERS;
-        int next = (shard + 1) % WORKERS;
-        Executor standby = run(workflow, new Naming(next));
-        List<Task<Executor>> tasks = List.of(new Stalling(shard), new Naming(next));
 
-        assertThat(workflow.run(new Stage<>(0, "stall", List.of(), tasks)).get(0))
-            .isEqualTo(standby);
-      }
+    connect(cluster.applicationSettings());
+
+    assertThat(hostsOfShards()).hasSize(WORKERS).isEqualTo(before);
+  }
+
+  private List<String> hostsOfShards() {
+    return runner.preferredWorkers().stream().map(it -> it.replaceAll(":.*", "")).toList();
+  }
+
+  private List<Executor> executorOfEachShard() {
+    try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, WORKERS)) {
+      var tasks = IntStream.range(0, WORKERS).mapToObj(Naming::new).toList();
+      return workflow.run(new Stage<>(0, "name", List.of(1), tasks));
     }
   }
 
@@ -135,7 +121,8 @@ class PreferredWorkersIT {
       throws Exception {
     runner.close();
     connect(
-        patientSettings()
+        cluster
+            .applicationSettings()
             .set("spark.deltaforge.preferredWorkers", "1")
             .set("spark.deltaforge.preferredWorkers.runBytes", "100k"));
     JobCode job = Jobs.deploy(store, Words.class.getName(), List.of(cluster.testJar()));
@@ -143,81 +130,16 @@ class PreferredWorkersIT {
     assertThat(widestStage(job, "first", 20_000)).isEqualTo(WORKERS);
     assertThat(widestStage(job, "second", 20_000)).isEqualTo(WORKERS);
     assertThat(widestStage(job, "second", 20_020)).isOne();
-    assertThat(runner.preferredWorkers()).singleElement().isIn(runner.workers());
+    assertThat(runner.preferredWorkers()).hasSize(1);
     assertThat(Lifecycle.engine(store, runner).verify(job, 3).ok()).isTrue();
-  }
-
-  @Test
-  void aWorkerThatWasSlowInAPublishedFullRunIsNoLongerPreferredNorByTheNextLeader()
-      throws Exception {
-    runner.close();
-    SparkConf settings =
-        patientSettings()
-            .set("spark.deltaforge.preferredWorkers", "1")
-            .set("spark.speculation", "false");
-    connect(settings);
-    List<String> first = runner.preferredWorkers();
-    String slow;
-    try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, 1)) {
-      slow = run(workflow, new Naming(0)).id();
-    }
-
-    Map<String, Double> paces;
-    do {
-      try (Workflow unpublished = runner.open(SyntheticWorkflow.NO_JOB, WORKERS)) {
-        var tasks = IntStream.range(0, WORKERS).mapToObj(shard -> new SlowOn(shard, slow)).toList();
-        unpublished.run(new Stage<>(0, "map", List.of(1), tasks));
-        paces = unpublished.paces();
-      }
-    } while (SlowHosts.of(SlowHosts.rate(State.EMPTY, paces)).names().stream()
-        .noneMatch(first.get(0)::startsWith));
-    assertThat(runner.preferredWorkers()).isEqualTo(first);
-
-    JobCode job = Jobs.deploy(store, Prices.class.getName(), List.of(cluster.testJar()));
-    submit(job, "rates", 1, day -> "{\"day\":1,\"rate\":1}");
-    Lifecycle.engine(store, withPaces(Runner.class, runner, paces)).run(job, Mode.FULL);
-    runner.expect(store.state(1));
-    List<String> chosen = runner.preferredWorkers();
-    assertThat(chosen).isNotEqualTo(first);
-
-    submit(job, "rates", 1, day -> "{\"day\":1,\"rate\":2}");
-    Lifecycle.engine(store, withPaces(Runner.class, runner, Map.of("other", 1.0)))
-        .run(job, Mode.INCREMENTAL);
-    runner.close();
-    cluster.emptyCaches();
-    connect(settings);
-
-    assertThat(runner.preferredWorkers()).isEqualTo(chosen);
-  }
-
-  /** A job's own code may not ask where it runs, so its workflows report the paces of another. */
-  private static <T> T withPaces(Class<T> type, T real, Map<String, Double> paces) {
-    InvocationHandler handler =
-        (proxy, method, arguments) -> {
-          Object result = method.getName().equals("paces") ? paces : method.invoke(real, arguments);
-          return result instanceof Workflow opened
-              ? withPaces(Workflow.class, opened, paces)
-              : result;
-        };
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
-  }
-
-  private record SlowOn(int shard, String executor) implements Task<String> {
-    @Override
-    public String run(TaskContext context) {
-      context.send(1, 0, new byte[1]);
-      long millis = SparkEnv.get().executorId().equals(executor) ? 5000 : 1100;
-      return new CompletableFuture<String>()
-          .completeOnTimeout("", millis, TimeUnit.MILLISECONDS)
-          .join();
-    }
   }
 
   @Test
   void aChangeThatFansOutLeavesTheOnePreferredWorkerAndNoTaskOrWorkerIsBlamed() throws Exception {
     runner.close();
     connect(
-        patientSettings()
+        cluster
+            .applicationSettings()
             .set("spark.speculation", "false")
             .set("spark.deltaforge.preferredWorkers", "1")
             .set("spark.deltaforge.preferredWorkers.runBytes", "100k"));
@@ -309,42 +231,27 @@ class PreferredWorkersIT {
     return FileToCache.of(store.state(1));
   }
 
-  /** So that no task leaves its preferred worker merely because this machine is slow. */
-  private SparkConf patientSettings() {
-    return cluster.applicationSettings().set("spark.locality.wait.process", "5m");
-  }
-
   private void connect(SparkConf settings) throws InterruptedException {
-    runner = new SparkRunner(cluster.url(), store, settings);
-    while (runner.workers().size() < WORKERS) {
+    runner =
+        ExecutorWorkers.runner(
+            store,
+            settings.set("spark.deltaforge.shufflePlugin", "false"),
+            conf -> new SparkRunner(cluster.url(), store, conf));
+    while (runner.workers().size() < WORKERS
+        || (!settings.contains("spark.deltaforge.preferredWorkers")
+            && runner.preferredWorkers().size() < WORKERS)) {
       Thread.sleep(100);
     }
   }
 
-  private static Executor run(Workflow workflow, Naming task) {
-    return workflow.run(new Stage<>(0, "name", List.of(), List.of(task))).get(0);
-  }
-
-  private record Executor(String id, long process) implements Serializable {}
-
-  /** Waits until a speculative attempt has won. */
-  private record Stalling(int shard) implements Task<Executor> {
-    @Override
-    public Executor run(TaskContext context) {
-      while (org.apache.spark.TaskContext.get().attemptNumber() == 0) {
-        context.checkWanted();
-        LockSupport.parkNanos(1_000_000);
-      }
-      return new Naming(shard).run(context);
-    }
-  }
+  private record Executor(long process, boolean isSparkTask) implements Serializable {}
 
   /** Names its executor. */
   private record Naming(int shard) implements Task<Executor> {
     @Override
     public Executor run(TaskContext context) {
-
-      return new Executor(SparkEnv.get().executorId(), ProcessHandle.current().pid());
+      return new Executor(
+          ProcessHandle.current().pid(), org.apache.spark.TaskContext.get() != null);
     }
   }
 }
