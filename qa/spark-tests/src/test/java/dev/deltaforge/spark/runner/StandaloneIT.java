@@ -234,7 +234,7 @@ class StandaloneIT {
       for (ProcessHandle executor : executors) {
         Standalone.signal("STOP", executor.pid());
       }
-      while (!((SparkRunner) runner).isCutOff()) {
+      while (!DriverSide.current().registry().isCutOff()) {
         Thread.sleep(50);
       }
 
@@ -243,11 +243,9 @@ class StandaloneIT {
           .rpcEnv()
           .setupEndpointRef(RpcAddress.fromSparkURL(cluster.url()), "Master")
           .send(new UnregisterApplication(ended.applicationId()));
-      while (((SparkRunner) runner).isCutOff()) {
+      while (!ended.isStopped()) {
         Thread.sleep(50);
       }
-
-      assertThat(ended.isStopped()).isTrue();
       assertThat(executors).filteredOn(ProcessHandle::isAlive).hasSizeGreaterThanOrEqualTo(WORKERS);
     } finally {
       executors.forEach(ProcessHandle::destroyForcibly);
