@@ -110,11 +110,14 @@ final class Dispatch {
 
     byPlace.forEach(
         (place, elsewhere) -> {
-          if (place != null && place.answers()) {
+          boolean answers = place != null && place.answers();
+          if (answers) {
             deliveries
                 .computeIfAbsent(place, first -> new ArrayList<>())
                 .add(new Messages.Delivery(shard, elsewhere, attempt.worker.address()));
-          } else {
+          }
+          // One that is behind may be frozen, which would take a second to show.
+          if (!answers || place.standing().isBehind()) {
             elsewhere.stream().forEach(attempt.repairIn(workflow, stage)::add);
           }
         });

@@ -1,5 +1,6 @@
 package dev.deltaforge.worker.leader;
 
+import java.util.Comparator;
 import dev.deltaforge.worker.task.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,10 +21,15 @@ final class Repair {
   /** A holder that is silent may only be collecting garbage, and a new start costs more. */
   private static final Duration FOR_A_SILENT_HOLDER = Duration.ofSeconds(1);
 
+  /** A holder that is not heard at all for so long after a question is passed over. */
+  private static final Duration FOR_AN_ANSWER = Duration.ofMillis(100);
+
   private static final long MOST_QUEUED_BYTES = 1 << 20;
 
   /** A holder's answer, which is empty if it has failed. */
   record Answer(Repair repair, Connection holder, Messages.Fetched fetched) {}
+
+  private record Asked(long nanos, long framesHeard) {}
 
   private static final class Lack {
     final List<Connection> asked = new ArrayList<>();
@@ -36,7 +42,7 @@ final class Repair {
   private final Map<Integer, Lack> bySender = new HashMap<>();
 
   /** The workers that owe an answer. */
-  private final Set<Connection> awaited = new HashSet<>();
+  private final Map<Connection, Asked> awaited = new HashMap<>();
 
   private long progressNanos;
 
@@ -66,13 +72,13 @@ final class Repair {
       List<Connection> holders =
           Stream.of(sender.routes().placeOf(attempt.task.shard()), sender.maker())
               .filter(it -> it != null && it != attempt.worker && !it.link().isClosed())
-              .filter(it -> awaited.contains(it) || !lack.asked.contains(it))
+              .filter(it -> awaited.containsKey(it) || !lack.asked.contains(it))
               .toList();
-      Optional<Connection> holder = holders.stream().filter(Connection::answers).findFirst();
+      Optional<Connection> holder = holders.stream().filter(Connection::answers).min(Comparator.comparing(this::isQuiet));
       if (holder.isEmpty() && (!isPatient || holders.isEmpty())) {
         holders.forEach(it -> it.standing().putOnProbation());
         return false;
-      } else if (holder.isPresent() && !awaited.contains(holder.get())) {
+      } else if (holder.isPresent() && !awaited.containsKey(holder.get())) {
         lack.asked.add(holder.get());
         var piece = new Messages.Piece(entry.getKey(), stage, attempt.task.shard());
         questions
@@ -103,8 +109,15 @@ final class Repair {
     attempt.worker.link().send(fetched.parcel());
   }
 
+  private boolean isQuiet(Connection holder) {
+    Asked asked = awaited.get(holder);
+    return asked != null
+        && asked.framesHeard == holder.link().framesHeard()
+        && System.nanoTime() - asked.nanos > FOR_AN_ANSWER.toNanos();
+  }
+
   private void ask(Connection holder, List<Messages.Tail> wanted) {
-    awaited.add(holder);
+    awaited.put(holder, new Asked(System.nanoTime(), holder.link().framesHeard()));
     var nothing = new Messages.Fetched(new Messages.Parcel(workflow.id, List.of()), List.of());
     var unused =
         holder
