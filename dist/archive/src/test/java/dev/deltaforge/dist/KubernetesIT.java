@@ -139,7 +139,7 @@ class KubernetesIT {
       String lost = expected.get(shard);
       JsonNode pod =
           executors().stream()
-              .filter(it -> lost.startsWith(addressOf(it) + "/"))
+              .filter(it -> lost.startsWith(addressOf(it) + ":"))
               .findAny()
               .orElseThrow();
 

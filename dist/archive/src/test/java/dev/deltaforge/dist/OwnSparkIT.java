@@ -117,7 +117,10 @@ class OwnSparkIT {
   void shufflePluginRunsOnItsOwnReleaseAndRefusesTheOthers() throws Exception {
     try (TeamCluster team = new TeamCluster(folder.resolve("plug-in"))) {
       String url = team.startStandalone(useSpark("4.3.0"), hdfs.hadoopConf);
-      use(team, "spark.deltaforge.shufflePlugin true", "spark.deltaforge.preferredWorkers.runBytes 1");
+      use(
+          team,
+          "spark.deltaforge.shufflePlugin true",
+          "spark.deltaforge.preferredWorkers.runBytes 1");
       Path store = folder.resolve("crawl/store");
 
       JsonNode verified = product.run("verify", store, "--spark", url).json();

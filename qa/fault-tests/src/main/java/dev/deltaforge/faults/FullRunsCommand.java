@@ -67,6 +67,8 @@ final class FullRunsCommand implements Callable<Integer> {
     cli.json("generate", "--pages", pages, "--seed", seed, "--loads", "tick", "--out", here);
     Path crawl = here.resolve("000-build");
     List<String> truth = digestsOnOneMachine(cli, here.resolve("local"), crawl);
+    // So the executors stay between the runs, and the servers list them.
+    settings.add(0, "spark.deltaforge.workers=executors");
     Cluster.Shape shape = new Cluster.Shape(workers, 4 * workers, "off", 1);
     try (Cluster cluster = new Cluster(cli, here.resolve("cluster"), shape, settings)) {
       cluster.start(Map.of());

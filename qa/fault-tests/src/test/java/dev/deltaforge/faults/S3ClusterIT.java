@@ -68,6 +68,8 @@ class S3ClusterIT {
         for (Fault fault :
             List.of(
                 Fault.of("kill", Aim.WORKER, Signals::kill),
+                Fault.of("kill", Aim.INGEST, Signals::kill),
+                Fault.of("freeze", Aim.INGEST, Signals::freeze),
                 Fault.of("kill", Aim.LEADING_SERVER, Signals::kill),
                 failing("storm", SHARE_IN_A_STORM))) {
           assertThat(campaign.round(List.of(fault), campaign.load()::awaitProgress)).hasSize(1);

@@ -32,6 +32,7 @@ final class Pairing {
   private Pairs pairs;
   private int deserved;
   private boolean awaitsNobody;
+  private boolean ownersReturn = true;
 
   /** Whether any cache may have been filled by these pairs. */
   private boolean isSettled;
@@ -48,9 +49,10 @@ final class Pairing {
     deserved = Math.max(deserved, workers);
   }
 
-  /** Says that the owners who are missing from the next list will never come back. */
+  /** Says that no owner comes back, and that the next list has all the workers that will come. */
   void awaitNobody() {
     awaitsNobody = true;
+    ownersReturn = false;
   }
 
   void settle() {
@@ -80,7 +82,8 @@ final class Pairing {
     // One on the same host finds the cache there, so it need not wait.
     away.forEach(gone -> replace(gone, members, it -> it.address().host().equals(gone.host())));
     away.stream()
-        .filter(gone -> nowNanos - awaySinceNanos.get(gone) > BEFORE_A_SPARE.toNanos())
+        .filter(
+            gone -> !ownersReturn || nowNanos - awaySinceNanos.get(gone) > BEFORE_A_SPARE.toNanos())
         .forEach(gone -> replace(gone, members, any -> true));
     long vacant =
         pairs.owners().stream()

@@ -1,15 +1,13 @@
 package dev.deltaforge.worker.leader;
 
-import java.util.Comparator;
 import dev.deltaforge.worker.task.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -74,7 +72,8 @@ final class Repair {
               .filter(it -> it != null && it != attempt.worker && !it.link().isClosed())
               .filter(it -> awaited.containsKey(it) || !lack.asked.contains(it))
               .toList();
-      Optional<Connection> holder = holders.stream().filter(Connection::answers).min(Comparator.comparing(this::isQuiet));
+      Optional<Connection> holder =
+          holders.stream().filter(Connection::answers).min(Comparator.comparing(this::isQuiet));
       if (holder.isEmpty() && (!isPatient || holders.isEmpty())) {
         holders.forEach(it -> it.standing().putOnProbation());
         return false;

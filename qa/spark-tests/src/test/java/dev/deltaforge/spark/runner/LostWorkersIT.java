@@ -82,17 +82,16 @@ class LostWorkersIT {
     }
   }
 
-  /** Each task sends about 12 MB. Six shards make two waves. */
-  @ParameterizedTest(name = "{0} shards")
-  @CsvSource({"6, true", "3, false"})
-  void outputOfMiddlingSizeIsReplicatedOnlyInALargeRun(int shards, boolean isReplicated)
-      throws Exception {
+  /** Each task sends about 12 MB, or 3. */
+  @ParameterizedTest(name = "{0} blocks")
+  @CsvSource({"100, true", "25, false"})
+  void earlyOutputIsReplicatedOnlyIfItIsLarge(int blocks, boolean isReplicated) throws Exception {
     connect("shuffle.replicateAfter=1h");
     try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, WORKERS)) {
       workflow.run(stage(0, List.of(), AwaitRelays::new));
     }
     try (SyntheticWorkflow synthetic =
-        new SyntheticWorkflow(runner, shards, new Load(300 / shards, 50_000))) {
+        new SyntheticWorkflow(runner, WORKERS, new Load(blocks, 50_000))) {
       var victim = synthetic.run(0, 1).get(0);
       Standalone.signal("KILL", victim.process());
       await(() -> !DriverSide.current().registry().isAlive(victim.executor()));
