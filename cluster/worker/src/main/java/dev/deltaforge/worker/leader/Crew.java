@@ -1,5 +1,6 @@
 package dev.deltaforge.worker.leader;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -14,6 +15,14 @@ public interface Crew extends AutoCloseable {
 
   /** Returns who might run a shard if neither of its pair can, the best first. */
   Stream<Connection> others(int shard);
+
+  /** Returns how long to wait for blocks that only silent workers hold, before starting again. */
+  default Duration patience() {
+    return Duration.ZERO;
+  }
+
+  /** Notes that a run starts again because this worker is silent. */
+  default void giveUpOn(Connection silent) {}
 
   /** Says in a sentence what became of a worker whose link has closed. */
   String fate(Connection lost);

@@ -16,9 +16,6 @@ import java.util.stream.Stream;
  * workflow's thread.
  */
 final class Repair {
-  /** A holder that is silent may only be collecting garbage, and a new start costs more. */
-  private static final Duration FOR_A_SILENT_HOLDER = Duration.ofSeconds(1);
-
   /** A holder that is not heard at all for so long after a question is passed over. */
   private static final Duration FOR_AN_ANSWER = Duration.ofMillis(100);
 
@@ -44,15 +41,23 @@ final class Repair {
 
   private long progressNanos;
 
+  /** Whether each piece that lacks has been asked of a holder that has yet to answer. */
+  private boolean hasAskedAll;
+
   Repair(WorkerWorkflow workflow, int stage, Try attempt) {
     this.workflow = workflow;
     this.stage = stage;
     this.attempt = attempt;
   }
 
+  int attempt() {
+    return attempt.number;
+  }
+
   void add(int sender) {
     bySender.putIfAbsent(sender, new Lack());
     progressNanos = System.nanoTime();
+    hasAskedAll = false;
   }
 
   /** Asks for what can be asked for now. Returns false if some piece is out of reach. */
@@ -60,10 +65,14 @@ final class Repair {
     if (attempt.worker.link().queuedBytes() > MOST_QUEUED_BYTES) {
       progressNanos = System.nanoTime();
       return true;
+    } else if (hasAskedAll
+        && awaited.keySet().stream().allMatch(it -> it.answers() && !isQuiet(it))) {
+      return true;
     }
 
+    hasAskedAll = true;
     Map<Connection, List<Messages.Tail>> questions = new HashMap<>();
-    boolean isPatient = System.nanoTime() - progressNanos < FOR_A_SILENT_HOLDER.toNanos();
+    boolean isPatient = System.nanoTime() - progressNanos < workflow.crew.patience().toNanos();
     for (Map.Entry<Integer, Lack> entry : bySender.entrySet()) {
       Lack lack = entry.getValue();
       WorkerWorkflow.Winner sender = workflow.winners.get(entry.getKey());
@@ -75,9 +84,11 @@ final class Repair {
       Optional<Connection> holder =
           holders.stream().filter(Connection::answers).min(Comparator.comparing(this::isQuiet));
       if (holder.isEmpty() && (!isPatient || holders.isEmpty())) {
-        holders.forEach(it -> it.standing().putOnProbation());
+        holders.forEach(workflow.crew::giveUpOn);
         return false;
-      } else if (holder.isPresent() && !awaited.containsKey(holder.get())) {
+      } else if (holder.isEmpty() || awaited.containsKey(holder.get())) {
+        hasAskedAll &= holder.isPresent() && lack.asked.contains(holder.get());
+      } else {
         lack.asked.add(holder.get());
         var piece = new Messages.Piece(entry.getKey(), stage, attempt.task.shard());
         questions
@@ -92,6 +103,7 @@ final class Repair {
 
   void deliver(Connection holder, Messages.Fetched fetched) {
     awaited.remove(holder);
+    hasAskedAll = false;
     for (Messages.Part part : fetched.parcel().parts()) {
       progressNanos = System.nanoTime();
       if (part.isLast()) {

@@ -52,6 +52,11 @@ final class StageRun<R extends Serializable> {
   /** A record that kills is found only if this leader goes on counting the deaths. */
   private static final Duration FOR_A_REPLACEMENT = Duration.ofSeconds(60);
 
+  /** If more attempts complain of missing blocks, the workers are probably just slow to send. */
+  private static final int MOST_PROMPT_REPAIRS = 48;
+
+  private static final Duration BEFORE_FURTHER_REPAIRS = Duration.ofSeconds(1);
+
   /** A task that has no result yet. */
   private static final class Pending {
     final Task<?> task;
@@ -79,6 +84,7 @@ final class StageRun<R extends Serializable> {
 
   private long lastWithWorkersNanos = System.nanoTime();
   private String lastLoss = "A worker that holds blocks does not answer.";
+  private int complaints;
   private Throwable failure;
   private boolean isStopping;
   private boolean isUrgent = true;
@@ -127,14 +133,7 @@ final class StageRun<R extends Serializable> {
   /** Starts the attempts that are due, and repairs what others lack. */
   void advance() {
     isUrgent = false;
-    for (Try attempt : List.copyOf(tries.values())) {
-      if (!isStopping
-          && attempt.repair != null
-          && isHeard(attempt.worker)
-          && !attempt.repair.advance()) {
-        abandon(LostBlockException.withWorker(lastLoss));
-      }
-    }
+    tries.values().forEach(this::repair);
     if (failure != null) {
       return;
     }
@@ -164,20 +163,35 @@ final class StageRun<R extends Serializable> {
       answer(question, (Messages.Report) question.asked());
     } else if (event instanceof Repair.Answer answer) {
       answer.repair().deliver(answer.holder(), answer.fetched());
-      isUrgent = true;
+      repair(tries.get(answer.repair().attempt()));
     } else if (event instanceof Connection.Closed closed) {
       lose(closed.connection());
     } else if (event instanceof Messages.Report report && tries.containsKey(report.attempt())) {
       Try attempt = tries.get(report.attempt());
       if (report instanceof Messages.Lacks lacks) {
         lacks.senders().stream().forEach(attempt.repairIn(workflow, stage)::add);
-        isUrgent = true;
+        if (++complaints > MOST_PROMPT_REPAIRS) {
+          attempt.repairFromNanos = System.nanoTime() + BEFORE_FURTHER_REPAIRS.toNanos();
+        }
+        repair(attempt);
       } else if (report instanceof Messages.Done done) {
         win(attempt, done);
       } else {
         end(attempt, /* succeeded= */ false);
         retryAfter(attempt, ((Messages.Failed) report).failure());
       }
+    }
+  }
+
+  /** Takes null too. */
+  private void repair(Try attempt) {
+    if (attempt != null
+        && attempt.repair != null
+        && !isStopping
+        && System.nanoTime() - attempt.repairFromNanos >= 0
+        && isHeard(attempt.worker)
+        && !attempt.repair.advance()) {
+      abandon(LostBlockException.withWorker(lastLoss));
     }
   }
 

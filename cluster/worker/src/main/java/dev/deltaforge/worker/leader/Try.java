@@ -23,6 +23,8 @@ final class Try {
   /** Null, until it lacks a piece. */
   Repair repair;
 
+  long repairFromNanos = startNanos;
+
   Try(
       int number,
       Task<?> task,

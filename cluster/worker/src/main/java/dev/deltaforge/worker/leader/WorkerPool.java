@@ -19,13 +19,24 @@ import java.util.stream.Stream;
 public final class WorkerPool implements AutoCloseable {
   private static final Duration BETWEEN_DIALS = Duration.ofSeconds(1);
 
+  /**
+   * A silent worker may only be busy. So that such workers cannot make a run start again and again,
+   * they get far longer for a while after the first time.
+   */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private static final Duration LONG_PATIENCE = Duration.ofSeconds(30);
+  private static final Duration LONG_PATIENCE_LASTS = Duration.ofMinutes(1);
+
   private record Dialled(Connection connection, long nanos) {}
 
   private final byte[] secret;
   private final long term;
   private final Map<Address, Dialled> byAddress = new ConcurrentHashMap<>();
+  private final Map<String, Connection> byName = new ConcurrentHashMap<>();
   private final MapAttempts deaths = new MapAttempts(this::isAlive);
   private final long soleLeaderFrom;
+  private volatile long patientUntilNanos = System.nanoTime();
   private volatile boolean isClosed;
 
   /** Returns one for workers that earlier leaders may have used. */
@@ -82,7 +93,19 @@ public final class WorkerPool implements AutoCloseable {
   }
 
   Crew crewOf(Pairs pairs, Supplier<List<Member>> listed, int shards) {
+    Duration patience = System.nanoTime() - patientUntilNanos < 0 ? LONG_PATIENCE : PATIENCE;
     return new Crew() {
+      @Override
+      public Duration patience() {
+        return patience;
+      }
+
+      @Override
+      public void giveUpOn(Connection silent) {
+        silent.standing().putOnProbation();
+        patientUntilNanos = System.nanoTime() + LONG_PATIENCE_LASTS.toNanos();
+      }
+
       @Override
       public List<Connection> pair(int shard) {
         List<Address> pair = pairs.of(pairs.shardAt(shard, shards));
@@ -142,6 +165,8 @@ public final class WorkerPool implements AutoCloseable {
       var connection = new Connection(worker, secret, term, /* isDoubted= */ known != null);
       known = new Dialled(connection, System.nanoTime());
       byAddress.put(worker, known);
+      byName.values().removeIf(it -> it.link().isClosed());
+      byName.put(connection.name(), connection);
     }
     if (isClosed) {
       known.connection.close();
@@ -150,8 +175,7 @@ public final class WorkerPool implements AutoCloseable {
   }
 
   private boolean isAlive(String connection) {
-    return byAddress.values().stream()
-        .map(Dialled::connection)
-        .anyMatch(it -> it.name().equals(connection) && !it.link().isClosed());
+    Connection known = byName.get(connection);
+    return known != null && !known.link().isClosed();
   }
 }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +79,11 @@ final class Exchange implements AutoCloseable {
     Deque<Tail> rest = new ArrayDeque<>(fetch.wanted());
     var parcel = new Messages.Parcel(fetch.channel(), blocksOf(fetch.channel()).pack(rest));
     return new Messages.Fetched(parcel, List.copyOf(rest));
+  }
+
+  /** Opens the links that are missing, while the attempt runs. */
+  void prepare(Routes<Address> routes) {
+    routes.places().stream().filter(Objects::nonNull).forEach(this::linkTo);
   }
 
   /** Sends an attempt's pieces to their second places. */

@@ -81,6 +81,7 @@ final class HostedWorkflow {
     void run() {
       try {
         storage.follow(work.route());
+        exchange.prepare(order.routes());
         inbox = awaitInbox();
         if (order.needsPermit()) {
           CallPermit asked =

@@ -28,6 +28,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -212,6 +213,27 @@ class WorkerWorkflowTest {
 
     assertThat(newest).hasValue(2);
     assertThat(overlaps).hasValue(0);
+  }
+
+  @Test
+  void workersThatAreOnlySlowStartARunAgainJustOnce() {
+    for (boolean isFirst : List.of(true, false)) {
+      try (Workflow workflow = open()) {
+        long sent = run(workflow, 0, 0);
+        awaitPushes();
+        List<Machine> pair = machines.subList(0, 2);
+        pair.forEach(it -> it.freeze(true));
+
+        if (isFirst) {
+          assertThatThrownBy(() -> run(workflow, 1, sent)).isInstanceOf(LostBlockException.class);
+          pair.forEach(it -> it.freeze(false));
+        } else {
+          CompletableFuture.delayedExecutor(6, TimeUnit.SECONDS)
+              .execute(() -> pair.forEach(it -> it.freeze(false)));
+          run(workflow, 1, sent);
+        }
+      }
+    }
   }
 
   @Test
