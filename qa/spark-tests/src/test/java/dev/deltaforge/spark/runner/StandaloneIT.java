@@ -506,7 +506,10 @@ class StandaloneIT {
     try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, WORKERS)) {
       String sick = workflow.run(namingStage("nobody")).get(0);
 
-      assertThat(workflow.run(namingStage(sick))).doesNotContain(sick);
+      // A retry may go to any executor, so the three failures in a row can take three stages.
+      for (int stage = 0; stage < 3; stage++) {
+        assertThat(workflow.run(namingStage(sick))).doesNotContain(sick);
+      }
       long retried = workflow.counts().retried();
       assertThat(workflow.run(namingStage(sick))).doesNotContain(sick);
 
@@ -516,7 +519,7 @@ class StandaloneIT {
 
   @Test
   void emptyCachesFillWhileIdleAndVerifyLooksPastThem() throws Exception {
-    connect();
+    connectWithWorkers();
     Engine engine = Lifecycle.engine(store, runner);
     Stream<String> notes =
         new Random(0)
@@ -542,7 +545,7 @@ class StandaloneIT {
   @Test
   void blobFilesSurviveFailingTasksAreFetchedAheadAndVerifyMissesTheirDictionary()
       throws Exception {
-    connect("faults.fail=0.1", "faults.stall=0.2");
+    connectWithWorkers("faults.fail=0.1", "faults.stall=0.2");
     Engine engine = Lifecycle.engine(store, runner);
     String set = SetNames.records("notes");
     JobCode job = submit(store, writeLargeNotes(0, 4000));
@@ -683,6 +686,14 @@ class StandaloneIT {
       }
       return SparkEnv.get().executorId();
     }
+  }
+
+  private void connectWithWorkers(String... settings) {
+    runner =
+        ExecutorWorkers.runner(
+            store,
+            cluster.applicationSettings(settings),
+            conf -> new SparkRunner(cluster.url(), store, conf));
   }
 
   private void connect(String... settings) {
