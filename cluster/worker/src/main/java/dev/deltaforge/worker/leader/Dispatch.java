@@ -31,6 +31,8 @@ final class Dispatch {
   private final Map<Connection, List<Messages.Order>> orders = new LinkedHashMap<>();
   private final Map<Connection, List<Messages.Delivery>> deliveries = new LinkedHashMap<>();
 
+  private final Map<Connection, Integer> ranks = new HashMap<>();
+
   // Most rounds start nothing, so these are made on demand.
   private List<Connection> hosts;
   private int groups;
@@ -74,7 +76,10 @@ final class Dispatch {
                 ? null
                 : workflow.deaths.receive(new MapAttempts.Begins(attempt.mapping)),
             attempt.routes.map(Connection::address));
-    orders.computeIfAbsent(attempt.worker, first -> new ArrayList<>()).add(order);
+    // A worker's own tasks come first, so a shadow has as long as its absence costs the stage.
+    List<Messages.Order> queue = orders.computeIfAbsent(attempt.worker, first -> new ArrayList<>());
+    boolean isOwn = workflow.crew.pair(attempt.task.shard()).get(0) == attempt.worker;
+    queue.add(isOwn && !workflow.isAlone() ? 0 : queue.size(), order);
   }
 
   /** Hundreds of orders take too long to encode in turn. */
@@ -97,31 +102,39 @@ final class Dispatch {
   private BitSet gatherInbox(Try attempt) {
     int shard = attempt.task.shard();
     BitSet all = new BitSet();
-    Map<Connection, BitSet> byPlace = new HashMap<>();
+    Map<Connection, BitSet> byHolder = new HashMap<>();
     for (Sender sender : senders()) {
-      if (sender.reached.get(shard)) {
-        all.set(sender.attempt);
-        Connection place = sender.winner.routes().placeOf(shard);
-        if (sender.winner.maker() != attempt.worker && place != attempt.worker) {
-          byPlace.computeIfAbsent(place, first -> new BitSet()).set(sender.attempt);
-        }
+      if (!sender.reached.get(shard)) {
+        continue;
+      }
+      all.set(sender.attempt);
+      Connection maker = sender.winner.maker();
+      Connection place = sender.winner.routes().placeOf(shard);
+      if (maker == attempt.worker || place == attempt.worker) {
+        continue;
+      }
+
+      Connection holder = rank(place) >= rank(maker) ? place : maker;
+      if (rank(holder) == 0) {
+        attempt.repairIn(workflow, stage).add(sender.attempt);
+      } else {
+        byHolder.computeIfAbsent(holder, first -> new BitSet()).set(sender.attempt);
       }
     }
 
-    byPlace.forEach(
-        (place, elsewhere) -> {
-          boolean answers = place != null && place.answers();
-          if (answers) {
+    byHolder.forEach(
+        (holder, held) ->
             deliveries
-                .computeIfAbsent(place, first -> new ArrayList<>())
-                .add(new Messages.Delivery(shard, elsewhere, attempt.worker.address()));
-          }
-          // One that is behind may be frozen, which would take a second to show.
-          if (!answers || place.standing().isBehind()) {
-            elsewhere.stream().forEach(attempt.repairIn(workflow, stage)::add);
-          }
-        });
+                .computeIfAbsent(holder, first -> new ArrayList<>())
+                .add(new Messages.Delivery(shard, held, attempt.worker.address())));
     return all;
+  }
+
+  /** One that is unfit may be frozen, which would take a second to show. Takes null too. */
+  private int rank(Connection holder) {
+    return holder == null
+        ? 0
+        : ranks.computeIfAbsent(holder, it -> !it.answers() ? 0 : it.isFit() ? 2 : 1);
   }
 
   private List<Sender> senders() {

@@ -319,7 +319,8 @@ class WorkerWorkflowTest {
       machines.get(17).restart();
       sent = run(workflow, 2, sent);
       awaitPushes();
-      machines.get(40).freeze(true);
+      // Not one whose relay is 17: to lose both places of a piece starts the run again.
+      machines.get(41).freeze(true);
 
       run(workflow, 4, run(workflow, 3, sent));
     }
