@@ -46,33 +46,8 @@ Not tried: writing small messages from the sender's own thread, and a Unix socke
 
 The two processes took 430 to 720 MB more, with a heap of 3 GB each.
 
-## On a cluster: the design
+## What is left
 
-The same worker is meant to live in each ingest process, where it outlives leaders. That is built on the branch `workers-cluster`, and not merged: it would leave two ways to make a small run, until the steps below are done.
+The same worker runs [on a cluster](worker-pairs.md).
 
-- **The leader alone picks.** Blocks are named by workflow and attempt, and an order lists the attempts whose blocks count. `qa/model/attempts.pml` checks that with two leaders, false suspicions and restarts. The earlier [resident workers](resident-workers.md) made lost blocks again, so two attempts could be mixed, and the audit had to notice. Now the run starts again instead.
-- **Each piece is in two places,** so that this is rare: with its maker and its receiver, or with the partner if those are one. Pushes have no acknowledgement. The leader fetches what lacks, and carries it, which also covers a broken link between two workers.
-- **Nothing is ended on suspicion.** A silent worker's tasks start on its partner after a second. `StageRun.best` is the one place that chooses a worker.
-- **Costly maps need a permit** that lapses 5 s after it was asked for (`calls.pml`, on the branch). A term in each message was rejected: it does not reach a worker that the new leader cannot reach. The model assumes that an old leader grants nothing 5 s into the next term, and a worker that wakes notices the lapse within 0.1 s.
-- **Spark starts on demand,** for full runs, builds and over 16 MiB a shard, and ends a minute later. The number of shards tells `ClusterRunner` which is which. That spared the engine a new call, but is too subtle.
-
-One trial of `ticks`, with 6 workers and 30,000 pages on 8 cores of an overloaded machine, and no standby. It came before the early hedges on HDFS and the quicker election.
-
-| | seconds |
-| --- | --- |
-| a warm tick's run; its freshness | 0.46; 1.04 |
-| the first tick after the build | 5.3 |
-| extra: a worker's machine is killed; it comes back | 1.0; 1.4 |
-| extra: it is frozen, of which 4 s in the last stage, which writes to HDFS | 5.9 |
-| extra: the leader is killed; frozen | 2.2; 7.2 |
-
-On the branch, the short fault campaign held every promise with the new worker killed and frozen. Records that loop, hoard and kill were quarantined on the launcher's cluster in 49, 27 and 22 s.
-
-## What is left, in order
-
-1. **Finish the branch for our launcher.** Run the long fault campaigns and the tests of operations, and move the scripts that strike an `executor` after a small run to the ingest process. That of the hung disk is done, and `a-leader-that-no-executor-reaches-gives-way-late` cannot test as it is.  Remove `Readiness` and `standby` from the election. The workers ignore `spark.deltaforge.recordBudget`, the caches' sizes and the injected faults.
-2. **Relays.** Each worker pushes to every other, so a run has 64 shards at most, which is too few for a large store. Take `Grid` from `aaaf6f824`, and let the store's size choose the number, as `PreferredWorkerCount` does.
-3. **The executor plug-in,** for a stock Spark: a `Worker` in `ExecutorSide`, and the kept executors as a `WorkerPool`. Its addresses change with each executor, but the count of deaths needs a constant number of shards.
-4. **Then delete** the preferred workers in `spark.placement`, the shuffle through the driver, inline relays and broadcasts, and the launcher's seats.
-5. **Pairs in the store.** Partners are now neighbours in a list that every server derives alike, so a new worker moves most shards. A build does not leave files on their pair, and a worker that returns takes its shard while it is cold.
-6. **`engine.watch` can shrink by 450 more lines,** if a worker retires whenever it discards a job's classes. `JobPools` and its hooks would go. But a server still runs `define` and late checks itself, and a cluster's server parses the uploads that come to it.
+`engine.watch` can shrink by 450 more lines, if a worker retires whenever it discards a job's classes. `JobPools` and its hooks would go. But a server still runs `define` and late checks itself, and a cluster's server parses the uploads that come to it.
