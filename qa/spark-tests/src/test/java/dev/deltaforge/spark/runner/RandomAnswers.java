@@ -37,6 +37,7 @@ public final class RandomAnswers implements Job {
   public void define(Pipeline pipeline) {
     var tell =
         CostlyMap.batched("tell", Question.class, String.class, 50, RandomAnswers::tell)
+            .version("1")
             .concurrency(pipeline.parameters().integer("concurrency"));
     Rows<Told> told =
         pipeline
