@@ -128,8 +128,8 @@ class ExecutorWorkersIT {
     JobCode job = Jobs.deploy(store, Words.class.getName(), List.of(cluster.testJar()));
 
     assertThat(widestStage(job, "first", 20_000)).isEqualTo(WORKERS);
+    assertThat(widestStage(job, "first", 20_020)).isOne();
     assertThat(widestStage(job, "second", 20_000)).isEqualTo(WORKERS);
-    assertThat(widestStage(job, "second", 20_020)).isOne();
     assertThat(runner.preferredWorkers()).hasSize(1);
     assertThat(Lifecycle.engine(store, runner).verify(job, 3).ok()).isTrue();
   }
