@@ -17,6 +17,7 @@ import dev.deltaforge.benchmarks.compare.RefreshesCommand;
 import dev.deltaforge.benchmarks.compare.S3Command;
 import dev.deltaforge.benchmarks.growth.GrowthCommand;
 import dev.deltaforge.benchmarks.loops.LoopsCommand;
+import dev.deltaforge.benchmarks.tpch.SqlCommand;
 import dev.deltaforge.benchmarks.tpch.TpchCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.ParseResult;
@@ -45,6 +46,7 @@ public final class Main {
             .addSubcommand(new SustainedCommand())
             .addSubcommand(new CommitCommand())
             .addSubcommand(new TpchCommand())
+            .addSubcommand(new SqlCommand())
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setUsageHelpWidth(100)
             .setExecutionExceptionHandler(Main::explain)

@@ -99,6 +99,13 @@ public final class Machine {
     finish(start(launcher, init, Redirect.DISCARD));
   }
 
+  /** Deploys a job, and waits until it is live. */
+  public void deploy(Path store, List<String> options) throws IOException, InterruptedException {
+    List<Object> deploy = new ArrayList<>(List.of("deploy", store, "--wait"));
+    deploy.addAll(options);
+    finish(start(launcher, deploy, Redirect.DISCARD));
+  }
+
   /** Serves a store that exists. */
   public Server resume(Object store, List<String> options)
       throws IOException, InterruptedException {
