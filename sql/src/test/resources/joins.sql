@@ -15,14 +15,10 @@ SELECT t.id, m FROM t JOIN u ON a = m
 SELECT x.id, y.id AS other FROM u x JOIN u y ON x.f = y.m
 SELECT t.id, b, w FROM t, u, s WHERE t.k = s.k AND s.b = u.k AND (a = 1 AND ok OR a = 2 AND NOT ok)
 SELECT a, b FROM t CROSS JOIN s
-SELECT t.id, x.b FROM t, LATERAL (SELECT b FROM s WHERE s.k = t.k ORDER BY b DESC LIMIT 2) x
-SELECT t.id, x.n FROM t LEFT JOIN LATERAL (SELECT b + t.a AS n FROM s WHERE s.k < t.k) x ON TRUE
 SELECT k FROM t UNION SELECT m FROM u
 SELECT k FROM t UNION ALL SELECT b FROM s UNION ALL SELECT NULL
 SELECT k, a FROM t EXCEPT SELECT k, b FROM s
-SELECT k FROM t EXCEPT ALL SELECT k FROM s
 SELECT k FROM t INTERSECT SELECT k FROM s INTERSECT SELECT k FROM u
-SELECT k FROM t INTERSECT ALL SELECT k FROM s
 SELECT 1 AS one, 'two' AS two, NULL AS three
 SELECT id, name FROM t JOIN (VALUES (1, 'one'), (2.0, 'three'), (NULL, NULL)) AS v (n, name) ON a = n
 WITH x AS (SELECT k, a + 1 AS n FROM t) SELECT p.n, q.n AS o FROM x p JOIN x q ON p.k = q.n

@@ -3,8 +3,6 @@ package dev.deltaforge.sql;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.SqlCompiler;
-import dev.deltaforge.sql.syntax.Refusal;
-import dev.deltaforge.sql.syntax.Statement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,24 +14,18 @@ public final class CalciteCompiler implements SqlCompiler {
   public void compile(Path file, Optional<JavaJob> base, Path jar) throws IOException {
     String text = Files.readString(file);
     var script = new Script(base);
-    for (Statement statement : Statement.allIn(text)) {
-      try {
-        script.add(statement);
-      } catch (Refusal e) {
-        throw refusal(file + ", line " + e.lineIn(statement), e.getMessage());
-      }
-    }
+    Statement current = null;
     try {
+      for (Statement statement : Statement.allIn(text)) {
+        current = statement;
+        script.add(statement);
+      }
+      current = null;
       JobJar.write(script.sources(), text, jar);
-    } catch (JobJar.Uncompiled e) {
-      throw refusal(file + ", line " + script.lineOf(e.className()), e.getMessage());
     } catch (Refusal e) {
-      throw refusal(file.toString(), e.getMessage());
+      String place = file + (current == null ? "" : ", line " + e.lineIn(current));
+      String message = "%s: %s. Nothing was deployed.".formatted(place, e.getMessage());
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE, message);
     }
-  }
-
-  private static DeltaForgeException refusal(String place, String problem) {
-    return new DeltaForgeException(
-        ErrorCode.BAD_USAGE, "%s: %s. Nothing was deployed.".formatted(place, problem));
   }
 }

@@ -1,16 +1,9 @@
 package dev.deltaforge.sql;
 
+import com.google.common.base.Throwables;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.lifecycle.deploy.SqlCompiler.JavaJob;
-import dev.deltaforge.sql.code.Modules;
-import dev.deltaforge.sql.plan.Planner;
-import dev.deltaforge.sql.syntax.Catalog;
-import dev.deltaforge.sql.syntax.CreateTable;
-import dev.deltaforge.sql.syntax.Field;
-import dev.deltaforge.sql.syntax.Refusal;
-import dev.deltaforge.sql.syntax.Statement;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,10 +17,8 @@ import org.apache.calcite.sql.SqlUtil;
 final class Script {
   private final Catalog catalog = new Catalog();
   private final Modules modules = new Modules();
-  private final Map<String, Integer> lines = new HashMap<>();
-  private final Set<String> javaInputs = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+
   private boolean hasInput;
-  private boolean publishes;
 
   Script(Optional<JavaJob> base) {
     if (base.isPresent()) {
@@ -35,7 +26,7 @@ final class Script {
       for (Graph.Table<?> table : base.get().graph().tables()) {
         catalog.add(table.name(), modules.addJavaTable(table.name(), table.shape()));
       }
-      base.get().graph().inputs().forEach(it -> javaInputs.add(it.name()));
+
       hasInput = true;
     }
   }
@@ -49,46 +40,24 @@ final class Script {
       } else if (words.accept("CREATE VIEW")) {
         addView(words, /* isPublished= */ false);
       } else {
-        throw words.problem(
-            "A statement must begin with CREATE TABLE, CREATE VIEW or CREATE MATERIALIZED VIEW");
+        throw words.unexpected("CREATE TABLE, CREATE VIEW or CREATE MATERIALIZED VIEW");
       }
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
-      Throwable cause = e;
-      while (!(cause instanceof Refusal) && cause.getCause() != null) {
-        cause = cause.getCause();
-      }
-      if (cause instanceof Refusal refusal) {
-        throw refusal;
-      }
-      Refusal refusal =
-          Refusal.at(
-              0,
-              "This statement cannot be planned (%s). Divide it into simpler views"
-                  .formatted(cause.toString().lines().findFirst().orElseThrow()));
-      refusal.initCause(e);
-      throw refusal;
+      Throwable cause = Throwables.getRootCause(e);
+      String problem = "This is too intricate to plan (%.200s). Divide it".formatted(cause);
+      throw cause instanceof Refusal known ? known : Refusal.at(0, problem);
     }
   }
 
   Map<String, String> sources() {
-    if (!hasInput || !publishes) {
-      throw Refusal.at(
-          0, "A job needs a CREATE TABLE or a --pipeline, and a CREATE MATERIALIZED VIEW");
+    if (!hasInput) {
+      throw Refusal.at(0, "A job needs a CREATE TABLE or a --pipeline");
     }
     return modules.sources();
   }
 
-  /** Returns where the statement begins that a generated class was made of. */
-  int lineOf(String className) {
-    return lines.getOrDefault(Modules.tableOf(className), 1);
-  }
-
   private void addTable(Statement words) {
     String name = newName(words);
-    if (javaInputs.contains(name)) {
-      throw words.problem(
-          "The Java job has an input " + name + " already. Views read only its tables");
-    }
     CreateTable table = CreateTable.read(words);
     checkDistinct(table.fields().stream().map(Field::name).toList());
     modules.addInput(name, table);
@@ -106,33 +75,23 @@ final class Script {
         names.add(SqlUtil.isGeneratedAlias(column) ? "column" + (names.size() + 1) : column);
       }
     } else if (names.size() != query.fields.size()) {
-      throw Refusal.at(
-          0,
-          "The view names %d columns, but its query has %d"
-              .formatted(names.size(), query.fields.size()));
+      throw Refusal.at(0, "The query has " + query.fields.size() + " columns, unlike the view");
     }
     checkDistinct(names);
     var rows = query.project();
-    catalog.add(
-        name,
-        modules.addView(
-            name,
-            names,
-            Planner.plan(rows),
-            RelOptUtil.getFieldTypeList(rows.getRowType()),
-            isPublished));
-    publishes |= isPublished;
+    Relation plan = new Planner().relation(rows);
+    var types = RelOptUtil.getFieldTypeList(rows.getRowType());
+    catalog.add(name, modules.addView(name, names, plan, types, isPublished));
   }
 
   private String newName(Statement words) {
     String name = words.name();
     if (!name.matches("[A-Za-z]\\w{0,63}")) {
-      throw words.problem(
-          "A name is a letter and up to 63 letters, digits or underscores, unlike " + name);
+      throw words.problem("A name is a letter and up to 63 letters, digits or underscores");
     } else if (catalog.has(name)) {
       throw words.problem("There is a table or view " + name + " already");
     }
-    lines.put(name, words.firstLine());
+
     return name;
   }
 

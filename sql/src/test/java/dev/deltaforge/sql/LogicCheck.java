@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.sql.LogicFile.Query;
-import dev.deltaforge.sql.syntax.Refusal;
-import dev.deltaforge.sql.syntax.Statement;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

@@ -51,10 +51,7 @@ final class RandomQueries {
       values.add(
           chance(8)
               ? "%s OVER (PARTITION BY %s ORDER BY %s)"
-                  .formatted(
-                      pick("RANK()", "COUNT(*)", "SUM(" + pick(from.columns) + ")"),
-                      pick(from.columns),
-                      pick(from.columns))
+                  .formatted(pick("RANK()", "DENSE_RANK()"), pick(from.columns), pick(from.columns))
               : value(depth, chance(80) ? from.columns : visible));
     }
     List<String> order = new ArrayList<>();

@@ -2,8 +2,6 @@ package dev.deltaforge.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.deltaforge.sql.syntax.Refusal;
-import dev.deltaforge.sql.syntax.Statement;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;

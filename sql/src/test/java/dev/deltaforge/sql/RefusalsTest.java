@@ -39,28 +39,34 @@ class RefusalsTest {
           SELECT id FROM t~WHERE => 5: Incorrect syntax near the keyword 'WHERE'
           SELECT~ARRAY[a] FROM t => 5: The type ARRAY is not supported
           SELECT~CAST(a AS TIME) FROM t => 5: Cast function cannot convert
-          SELECT~CAST(w AS VARCHAR(2)) FROM u => 5: A cast to a length or precision
-          SELECT~CAST(w AS DECIMAL) FROM u => 5: Give the DECIMAL its precision and scale
+          SELECT~CAST(w AS VARCHAR(2)) FROM u => 5: In a cast, a DECIMAL needs its precision, and no other
+          SELECT~CAST(w AS DECIMAL) FROM u => 5: In a cast, a DECIMAL needs its precision
           SELECT~CAST(f AS VARCHAR) FROM u => 5: A cast from DOUBLE to VARCHAR is not supported
           SELECT~INTERVAL '1' DAY => 5: A column that is an INTERVAL is not supported
           SELECT d +~INTERVAL '1' HOUR FROM u => 5: Adding less than days to a DATE
           SELECT~DATE_TRUNC('decade', ts) FROM u => 5: DATE_TRUNC by decade is not supported
           SELECT~EXTRACT(DOW FROM ts) FROM u => 5: EXTRACT by DOW is not supported
-          SELECT~SUM(a) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM t => 5: This window's frame
+          SELECT~SUM(a) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM t => 5: A window function other than
           SELECT~COUNT(DISTINCT k, a) FROM t => 5: COUNT of several values
           SELECT id FROM t WHERE a = ? => 4: A parameter is not supported
           WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r => 4: WITH RECURSIVE is not supported
           SELECT t.id, s.id FROM t, s => 4: Two columns are called id
+          SELECT k FROM t~EXCEPT ALL SELECT k FROM s => 5: EXCEPT ALL is not supported
+          SELECT b FROM t,~LATERAL (SELECT b FROM s WHERE s.k = t.k) x => 5: LATERAL is not supported
+          SELECT (SELECT~SUM(t.a) FROM s) FROM t => 5: SUM of only an outer query's columns
+          SELECT~STDDEV(a) FROM t => 5: STDDEV is not supported
+          SELECT -a AS a FROM t~ORDER BY a + 1 LIMIT 2 => 5: a is both a column and an alias
+          SELECT k AS a FROM t~QUALIFY RANK() OVER (ORDER BY a) = 1 => 5: a is both a column and an alias
           DELETE FROM t => 4: Expected a query
-          SELECT 1;~INSERT INTO t VALUES (1, 2, 3) => 5: A statement must begin with CREATE
+          SELECT 1;~INSERT INTO t VALUES (1, 2, 3) => 5: Expected CREATE TABLE
           SELECT 1;~CREATE VIEW T AS SELECT 2 => 5: There is a table or view T already
           SELECT 1;~CREATE VIEW "a b" AS SELECT 2 => 5: A name is a letter
-          SELECT 1;~CREATE VIEW w (a, b) AS SELECT 2 => 5: The view names 2 columns, but its query has 1
+          SELECT 1;~CREATE VIEW w (a, b) AS SELECT 2 => 5: The query has 1 columns, unlike the view
           SELECT 1;~CREATE TABLE x (a INT) => 5: A table needs one PRIMARY KEY
           SELECT 1; CREATE TABLE x (a INT,~PRIMARY KEY (b)) => 5: The key's column b is unknown
-          SELECT 1; CREATE TABLE x (a INT PRIMARY KEY,~b JSON) => 5: The type JSON is not supported
+          SELECT 1; CREATE TABLE x (a INT PRIMARY KEY,~b JSON) => 5: The column or constraint b JSON is not supported
           SELECT 1; CREATE TABLE x (a INT PRIMARY KEY,~b INT DEFAULT 1) => 5: Expected NOT NULL, PRIMARY KEY or the column's end, but found DEFAULT
-          SELECT 1; CREATE TABLE x (a INT PRIMARY KEY,~CHECK (a > 0)) => 5: CHECK is not supported
+          SELECT 1; CREATE TABLE x (a INT PRIMARY KEY,~CHECK (a > 0)) => 5: The column or constraint CHECK ( is not supported
           """)
   void aStatementIsRefused(String query, String message) throws IOException {
     assertRefused(
@@ -69,8 +75,7 @@ class RefusalsTest {
   }
 
   @Test
-  void aJobNeedsAnInputAndATable() throws IOException {
-    assertRefused(Comparison.TABLES, "A job needs");
+  void aJobNeedsAnInput() throws IOException {
     assertRefused("CREATE MATERIALIZED VIEW v AS SELECT 1", "A job needs");
   }
 

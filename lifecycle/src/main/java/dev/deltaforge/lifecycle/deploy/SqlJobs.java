@@ -26,16 +26,14 @@ public final class SqlJobs {
     List<Path> jars = new ArrayList<>(spec.jars());
     Optional<SqlCompiler.JavaJob> base = Optional.empty();
     if (pipeline.isPresent() && !pipeline.get().equals(NO_PIPELINE)) {
-      CandidateJob job =
-          Deployer.read(
-              pipeline.get(), spec, Optional.of(Region.first(spec.zone(), spec.locale())));
+      var region = Optional.of(Region.first(spec.zone(), spec.locale()));
+      CandidateJob job = Deployer.read(pipeline.get(), spec, region);
       base = Optional.of(new SqlCompiler.JavaJob(job.className(), job.graph()));
       if (jars.isEmpty()) {
         CandidateJob.builtIn().forEach(it -> jars.add(it.toPath()));
       }
     } else if (!jars.isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "Name the job in those jars with --pipeline. Nothing was deployed.");
+      throw refusal("Name the job in those jars with --pipeline");
     }
     try (URLClassLoader module = module()) {
       Path jar = Files.createTempDirectory("deltaforge-sql").resolve("sql.jar");
@@ -44,21 +42,18 @@ public final class SqlJobs {
       BundleWriters.readClosed(JobSpec.of(List.of(file), spec.parameters()), () -> file);
       ServiceLoader.load(SqlCompiler.class, module)
           .findFirst()
-          .orElseThrow(
-              () ->
-                  new DeltaForgeException(
-                      ErrorCode.BAD_USAGE,
-                      "This installation has no lib/sql, which --sql needs. Use the whole archive."))
+          .orElseThrow(() -> refusal("This installation has no lib/sql. Use the whole archive"))
           .compile(file, base, jar);
       jars.add(jar);
     } catch (IOException e) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "Cannot compile %s: %s. Nothing was deployed.".formatted(file, e),
-          e);
+      throw refusal("Cannot compile %s: %s".formatted(file, e));
     }
     return new JobSpec(
         jars, spec.parameters(), spec.files(), spec.declarations(), spec.zone(), spec.locale());
+  }
+
+  private static DeltaForgeException refusal(String problem) {
+    return new DeltaForgeException(ErrorCode.BAD_USAGE, problem + ". Nothing was deployed.");
   }
 
   /** Its libraries stay off the class path of servers and workers. */

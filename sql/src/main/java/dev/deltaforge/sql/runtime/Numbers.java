@@ -24,15 +24,8 @@ public final class Numbers {
     return b == -1 ? Math.negateExact(a) : a / divisor(b);
   }
 
-  public static double quotient(BigDecimal sum, long count) {
+  public static double mean(BigDecimal sum, long count) {
     return sum.divide(BigDecimal.valueOf(count), MathContext.DECIMAL128).doubleValue();
-  }
-
-  /** Takes 1 as {@code lost} for a sample, and 0 for a population. */
-  public static double variance(BigDecimal sum, BigDecimal squares, long count, long lost) {
-    BigDecimal rows = BigDecimal.valueOf(count);
-    BigDecimal spread = squares.multiply(rows).subtract(sum.pow(2));
-    return quotient(spread.divide(rows, MathContext.DECIMAL128), count - lost);
   }
 
   public static double defined(double result, String function) {
@@ -88,11 +81,19 @@ public final class Numbers {
 
   public static BigDecimal fit(BigDecimal number, long precision, long scale) {
     BigDecimal rounded = round(number, scale);
-    if (Rules.misfit("", rounded, (int) precision, (int) scale).isPresent()) {
+    if (!fits(rounded, precision, scale)) {
       throw new ArithmeticException(
           number + " does not fit DECIMAL(" + precision + ", " + scale + ")");
     }
     return rounded;
+  }
+
+  /** Returns whether a column can hold a value without rounding it. */
+  public static boolean fits(BigDecimal value, long precision, long scale) {
+    return value == null
+        || value.signum() == 0
+        || (value.precision() - (long) value.scale() <= precision - scale
+            && (value.scale() <= scale || value.stripTrailingZeros().scale() <= scale));
   }
 
   /** Returns the one way to write a number: with so many places, or as many more as it needs. */

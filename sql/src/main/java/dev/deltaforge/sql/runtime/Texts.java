@@ -1,6 +1,5 @@
 package dev.deltaforge.sql.runtime;
 
-import java.util.Locale;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Matcher;
@@ -26,14 +25,6 @@ public final class Texts {
     long start = Math.subtractExact(from, 1);
     long end = start > 0 ? start + Math.min(count, text.length()) : start + count;
     return start > text.length() ? "" : text.substring(offset(text, start), offset(text, end));
-  }
-
-  public static String left(String text, long count) {
-    return text.substring(0, offset(text, count < 0 ? length(text) + count : count));
-  }
-
-  public static String right(String text, long count) {
-    return text.substring(offset(text, count < 0 ? Math.negateExact(count) : length(text) - count));
   }
 
   public static long position(String part, String text) {
@@ -97,14 +88,6 @@ public final class Texts {
     }
     int flags = ignoresCase ? Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE : 0;
     return Pattern.compile(regex + "\\z)", Pattern.DOTALL | flags);
-  }
-
-  public static boolean toBoolean(String text) {
-    return switch (text.strip().toLowerCase(Locale.ROOT)) {
-      case "true", "t" -> true;
-      case "false", "f" -> false;
-      default -> throw new IllegalArgumentException("'" + text + "' is no BOOLEAN");
-    };
   }
 
   private static int offset(String text, long codePoints) {

@@ -12,7 +12,7 @@ import java.time.temporal.IsoFields;
 import java.time.temporal.TemporalUnit;
 import java.util.Locale;
 
-/** SQL's functions of dates and times, all in UTC. An unknown unit is an illegal argument. */
+/** SQL's functions of dates and times, all in UTC. */
 public final class Times {
   private Times() {}
 
@@ -39,7 +39,7 @@ public final class Times {
     OffsetDateTime time = utc(instant);
     return switch (field) {
       case "YEAR" -> time.getYear();
-      case "ISOYEAR" -> time.get(IsoFields.WEEK_BASED_YEAR);
+
       case "QUARTER" -> time.get(IsoFields.QUARTER_OF_YEAR);
       case "MONTH" -> time.getMonthValue();
       case "WEEK" -> time.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
@@ -61,8 +61,7 @@ public final class Times {
       case "QUARTER" -> day.with(IsoFields.DAY_OF_QUARTER, 1).toInstant();
       case "MONTH" -> day.withDayOfMonth(1).toInstant();
       case "WEEK" -> day.with(DayOfWeek.MONDAY).toInstant();
-      case "DAY", "HOUR", "MINUTE", "SECOND" -> instant.truncatedTo(unitOf(unit));
-      default -> throw new IllegalArgumentException(unit);
+      default -> instant.truncatedTo(unitOf(unit));
     };
   }
 

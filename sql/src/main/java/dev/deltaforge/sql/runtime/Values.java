@@ -1,9 +1,11 @@
 package dev.deltaforge.sql.runtime;
 
 import java.math.BigDecimal;
+import java.util.function.BiPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
-/** SQL's comparisons and its logic of three values. Nothing here fails. */
+/** SQL's comparisons and its logic of three values. */
 public final class Values {
   private Values() {}
 
@@ -29,16 +31,32 @@ public final class Values {
     return ((Comparable<Object>) a).compareTo(b);
   }
 
-  /** Returns the greatest value that is not null, or with a sign of -1 the least. */
-  public static Object extreme(int sign, Object... values) {
-    Object best = null;
-    for (Object value : values) {
-      best =
-          value != null && (best == null || sign * Integer.signum(compare(value, best)) > 0)
-              ? value
-              : best;
+  /** Throws if a subquery that stands for a value has several rows. */
+  public static boolean isSingle(long rows) {
+    if (rows > 1) {
+      throw new IllegalStateException("a subquery that stands for one value has " + rows + " rows");
     }
-    return best;
+    return true;
+  }
+
+  /** Gives sorted rows their ranks, up to a limit. Peers share one. */
+  public static <T> void rank(
+      Iterable<T> rows,
+      BiPredicate<T, T> peers,
+      boolean isDense,
+      long limit,
+      ObjLongConsumer<T> out) {
+    long number = 0;
+    long rank = 0;
+    T last = null;
+    for (T row : rows) {
+      number++;
+      rank = last != null && peers.test(last, row) ? rank : isDense ? rank + 1 : number;
+      last = row;
+      if (rank <= limit) {
+        out.accept(row, rank);
+      }
+    }
   }
 
   /** Returns OR if true decides, and AND if false does. */

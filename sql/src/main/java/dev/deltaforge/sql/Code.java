@@ -1,0 +1,24 @@
+package dev.deltaforge.sql;
+
+/** A Java expression of a type's boxed class, and whether it can be null. */
+record Code(String java, Type type, boolean nullable) {
+  /** Boxes a primitive. No double is -0.0, which a saved key would tell from 0.0. */
+  static Code of(String java, Type type) {
+    String value = type == Type.DOUBLE ? "(" + java + ") + 0.0" : java;
+    return new Code("((%s) (%s))".formatted(type.java(), value), type, false);
+  }
+
+  /** Returns null in its place if a test holds. */
+  Code unless(String test) {
+    return new Code("(%s ? %s : %s)".formatted(test, nullOf(type), java), type, true);
+  }
+
+  @Override
+  public String toString() {
+    return java;
+  }
+
+  static Code nullOf(Type type) {
+    return new Code("((%s) null)".formatted(type.java()), type, true);
+  }
+}

@@ -1,0 +1,252 @@
+package dev.deltaforge.sql;
+
+import dev.deltaforge.sql.Expr.Column;
+import dev.deltaforge.sql.Plan.Kind;
+import dev.deltaforge.sql.Plan.Order;
+import dev.deltaforge.sql.Plan.Scan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.RelFieldCollation;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.core.CorrelationId;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.core.SetOp;
+import org.apache.calcite.rel.core.Sort;
+import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.rel.core.Values;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeField;
+import org.apache.calcite.rex.RexCorrelVariable;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.util.ImmutableBitSet;
+
+/** Turns Calcite's unoptimized tree for one query into steps that the public API has. */
+final class Planner {
+  private static final Map<String, String> OTHER_STEPS =
+      Map.of("RepeatUnion", "WITH RECURSIVE", "Sample", "TABLESAMPLE", "Correlate", "LATERAL");
+
+  private final Map<CorrelationId, OuterRow> outerRows = new HashMap<>();
+
+  /** The step that has a subquery, and the values of the row that it runs that for. */
+  private record OuterRow(RelNode step, List<Expr> values) {
+    boolean fits(List<String> names) {
+      RelNode input = step instanceof Join ? step : step.getInput(0);
+      List<String> own = withoutNumbers(input.getRowType());
+      while (input instanceof Filter) {
+        input = input.getInput(0);
+      }
+
+      return input instanceof Aggregate ? names.equals(own) : names.size() == own.size();
+    }
+  }
+
+  /** Returns a query's plan, or throws a {@link Refusal}. */
+  Relation relation(RelNode node) {
+    List<Type> types =
+        RelOptUtil.getFieldTypeList(node.getRowType()).stream().map(Type::of).toList();
+    if (node instanceof TableScan scan) {
+      String name = scan.getTable().getQualifiedName().get(0);
+      List<Column> columns = types.stream().map(Column::new).toList();
+      return new Relation(new Scan(name, columns, List.of(), List.of()), List.copyOf(columns));
+    } else if (node instanceof Values values && !values.getTuples().isEmpty()) {
+      return Relation.union(
+          values.getTuples().stream()
+              .map(row -> new Relation(Scan.ONE_ROW, row.stream().map(Scalars::literal).toList()))
+              .map(row -> cast(row, types))
+              .toList());
+    } else if (node instanceof Filter filter) {
+      Relation input = relation(filter.getInput());
+      return input.on(scope(filter, input).filter(filter.getCondition()));
+    } else if (node instanceof Project project) {
+      Relation input = relation(project.getInput());
+      // Values that are used twice, in one query after another, would double the code each time.
+      boolean computes = !project.getProjects().stream().allMatch(it -> it.isA(SqlKind.INPUT_REF));
+      return scope(project, computes ? input.computed() : input).project(project);
+    } else if (node instanceof Join join) {
+      return join(join);
+    } else if (node instanceof Aggregate aggregate) {
+      Relation input = relation(aggregate.getInput());
+      List<Relation> sets =
+          aggregate.getGroupSets().stream()
+              .map(it -> groups(aggregate, it, input, Scan.ONE_ROW))
+              .toList();
+      return sets.size() == 1 ? sets.get(0) : Relation.union(sets);
+    } else if (node instanceof SetOp set) {
+      return set.getInputs().stream()
+          .map(it -> cast(relation(it), types))
+          .reduce((a, b) -> combine(set, a, b))
+          .orElseThrow();
+    } else if (node instanceof Sort sort) {
+      return limit(sort, relation(sort.getInput()));
+    }
+    String name = node.getRelTypeName().replace("Logical", "");
+    throw Refusal.of(OTHER_STEPS.getOrDefault(name, name));
+  }
+
+  /**
+   * Returns a value of the outer query's row. Calcite numbers it among all the columns of a FROM
+   * clause, and does not always correct that for a GROUP BY or a part of the clause.
+   */
+  Expr outerValue(RexCorrelVariable variable, RelDataTypeField field) {
+    OuterRow row = outerRows.get(variable.id);
+    List<String> names = withoutNumbers(variable.getType());
+    if (row == null || !row.fits(names)) {
+      String name = field.getName();
+      throw Refusal.of("A subquery that uses the outer column " + name + " from here", name);
+    }
+    return row.values.get(field.getIndex());
+  }
+
+  /** Calcite numbers the names that two joined tables share. */
+  private static List<String> withoutNumbers(RelDataType row) {
+    return row.getFieldNames().stream().map(it -> it.replaceFirst("\\d+$", "")).toList();
+  }
+
+  /** Returns the outer rows with a query's one row, if it is an aggregate without groups. */
+  Relation attachTotal(RelNode node, Plan outer) {
+    if (node instanceof Aggregate total
+        && total.getGroupSets().equals(List.of(ImmutableBitSet.of()))) {
+      return groups(total, ImmutableBitSet.of(), relation(total.getInput()), outer);
+    } else if (node instanceof Project project && !project.containsOver()) {
+      Relation input = attachTotal(project.getInput(), outer);
+      return input == null ? null : scope(project, input).project(project);
+    }
+    return null;
+  }
+
+  /** Joins rows with those that a subquery has for each. */
+  static Plan correlate(Kind kind, Plan outer, Plan subquery) {
+    Correlation.Side side = Correlation.remove(outer, subquery);
+    return Filters.match(kind, outer, side.plan(), side.keys());
+  }
+
+  private Scope scope(RelNode node, Relation input) {
+    node.getVariablesSet().forEach(it -> outerRows.put(it, new OuterRow(node, input.values())));
+    return new Scope(this, input);
+  }
+
+  private Relation join(Join join) {
+    Relation left = relation(join.getLeft()).computed();
+    Relation right = relation(join.getRight()).computed();
+    List<Expr> values = Relation.concat(left.values(), right.values());
+    Plan pairs = Filters.join(List.of(left.plan(), right.plan()), List.of());
+    JoinRelType type = join.getJoinType();
+    if (type == JoinRelType.INNER) {
+      return new Relation(on(join, pairs, values), values);
+    } else if (!List.of(JoinRelType.LEFT, JoinRelType.RIGHT, JoinRelType.FULL).contains(type)) {
+      throw Refusal.of("The join " + type);
+    }
+    Relation kept = type == JoinRelType.RIGHT ? right : left;
+    Relation other = type == JoinRelType.RIGHT ? left : right;
+    List<Relation> parts = new ArrayList<>();
+    if (RexUtil.SubQueryFinder.find(join.getCondition()) == null) {
+      Expr condition = scope(join, new Relation(pairs, values)).value(join.getCondition());
+      List<Expr> rest = Exprs.conjuncts(condition);
+      Plan partners = Filters.apply(other.plan(), Filters.take(rest, other.plan().columns()));
+      List<Expr> keys = Filters.takeKeys(rest, kept.plan().columns(), partners.columns());
+      if (rest.isEmpty()) {
+        parts.add(new Relation(new Plan.Join(Kind.LEFT, kept.plan(), partners, keys), values));
+      }
+    }
+    if (parts.isEmpty()) {
+      parts.add(new Relation(on(join, pairs, values), values));
+      parts.add(unmatched(join, kept, other, values));
+    }
+    if (type == JoinRelType.FULL) {
+      parts.add(unmatched(join, other, kept, values));
+    }
+    return parts.size() == 1 ? parts.get(0) : Relation.union(parts);
+  }
+
+  private Plan on(Join join, Plan rows, List<Expr> values) {
+    return scope(join, new Relation(rows, values)).filter(join.getCondition());
+  }
+
+  /** Returns the rows of one side that have no partner, with nulls for the other's values. */
+  private Relation unmatched(Join join, Relation kept, Relation other, List<Expr> values) {
+    List<Expr> padded = new ArrayList<>(values);
+    padded.replaceAll(it -> kept.values().contains(it) ? it : Exprs.nullOf(it.type()));
+    return new Relation(correlate(Kind.ANTI, kept.plan(), on(join, other.plan(), values)), padded);
+  }
+
+  /** Plans one grouping set. If that is empty, each of the outer rows gets its result. */
+  private static Relation groups(Aggregate node, ImmutableBitSet set, Relation input, Plan outer) {
+    var aggregates = new Aggregates();
+    List<Expr> results = new ArrayList<>();
+    for (AggregateCall call : node.getAggCallList()) {
+      int absent =
+          call.getArgList().stream().reduce(0, (bits, i) -> 2 * bits + (set.get(i) ? 0 : 1));
+      boolean isGrouping = call.getAggregation().getKind() == SqlKind.GROUPING;
+      results.add(isGrouping ? Exprs.of(absent) : aggregates.add(call, input));
+    }
+    List<Expr> values = set.asList().stream().map(input.values()::get).toList();
+    Relation groups =
+        set.isEmpty()
+            ? new Relation(aggregates.attach(outer, input.plan()), values)
+            : aggregates.groupBy(new Relation(input.plan(), values));
+    List<Expr> keys = new ArrayList<>();
+    for (int key : node.getGroupSet()) {
+      Type type = input.values().get(key).type();
+      keys.add(set.get(key) ? groups.values().get(set.indexOf(key)) : Exprs.nullOf(type));
+    }
+    return new Relation(groups.plan(), Relation.concat(keys, results));
+  }
+
+  private static Relation combine(SetOp set, Relation first, Relation second) {
+    if (set.kind == SqlKind.UNION) {
+      Relation all = Relation.union(List.of(first, second));
+      return set.all ? all : Aggregates.distinct(all);
+    }
+    if (set.all) {
+      throw Refusal.of(set.kind + " ALL");
+    }
+    Relation left = Aggregates.distinct(first);
+    Relation right = second.computed();
+    List<Expr> keys = new ArrayList<>();
+    left.values().forEach(it -> keys.add(Exprs.same(it, right.values().get(keys.size()))));
+    Kind kind = set.kind == SqlKind.EXCEPT ? Kind.ANTI : Kind.SEMI;
+    return left.on(new Plan.Join(kind, left.plan(), right.plan(), keys));
+  }
+
+  private static Relation limit(Sort sort, Relation input) {
+    if (sort.fetch == null && sort.offset == null) {
+      return input;
+    } else if (sort.getCollation().getFieldCollations().isEmpty()) {
+      throw Refusal.ofChance("LIMIT or OFFSET without ORDER BY", "LIMIT");
+    }
+    Relation rows = input.computed();
+    List<Order> order = new ArrayList<>();
+    for (RelFieldCollation by : sort.getCollation().getFieldCollations()) {
+      boolean nullsFirst = by.nullDirection == RelFieldCollation.NullDirection.FIRST;
+      order.add(
+          new Order(
+              rows.values().get(by.getFieldIndex()), by.direction.isDescending(), nullsFirst));
+    }
+    long offset = countIn(sort.offset, 0);
+    long last = offset + countIn(sort.fetch, Long.MAX_VALUE - offset);
+    Relation first = rows.ranked("ROW_NUMBER", List.of(), order, rows.values(), last);
+    Expr isPast = Exprs.compare(first.last(), ">", Exprs.of(offset));
+    return rows.on(Filters.above(first.plan(), offset == 0 ? List.of() : List.of(isPast)));
+  }
+
+  static long countIn(RexNode count, long absent) {
+    return count == null ? absent : RexLiteral.numberValue(count).longValue();
+  }
+
+  private static Relation cast(Relation rows, List<Type> types) {
+    List<Expr> values = new ArrayList<>();
+    rows.values().forEach(it -> values.add(Exprs.cast(it, types.get(values.size()))));
+    return new Relation(rows.plan(), values);
+  }
+}
