@@ -61,7 +61,7 @@ class LakeSourcesOnAClusterIT {
         for (int i = 0; i < COMMITS_A_KILL; i++) {
           commits.commit();
           if (i == killAfter) {
-            kill(cluster, round % 2 == 0 ? "leader" : "worker");
+            kill(cluster, List.of("leader", "worker", "leader", "ingest").get(round % 4));
           }
         }
         cluster.start(Map.of());
