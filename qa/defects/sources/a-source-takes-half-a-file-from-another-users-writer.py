@@ -31,7 +31,7 @@ def version(store):
 
 # A source that stops saves its files' places, which makes a version without rows.
 taken = until(lambda: version("plain") and table(urls["plain"]), 80)
-taken or "a.csv ends within a line" in df("status", urls["plain"]) or broken("the source does not say why it waits")
+taken or "a.csv may have a writer" in df("status", urls["plain"]) or broken("the source does not say why it waits")
 if version("control"):
     broken("the control")
 verdict(taken, f"while the writer still has the file open, the table is {table(urls['plain']) if taken else {}}")
