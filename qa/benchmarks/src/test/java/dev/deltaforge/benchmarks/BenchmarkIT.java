@@ -107,7 +107,7 @@ class BenchmarkIT {
     assertThat(run(options, folder)).contains("deep_rates,all rates,", "pagerank,0.04% of");
   }
 
-  private static String run(String options, Path folder) throws IOException, InterruptedException {
+  static String run(String options, Path folder) throws IOException, InterruptedException {
     ProcessBuilder command = new ProcessBuilder("./run");
     command.command().addAll(List.of(options.split(" ")));
     command.command().addAll(List.of("--work", folder.toString()));
