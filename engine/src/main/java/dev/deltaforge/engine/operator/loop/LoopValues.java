@@ -40,8 +40,12 @@ final class LoopValues<K, B, V, R> {
 
   /** Starts on a key, given its saved base. */
   void begin(Cursor savedBase) {
-    oldBase = savedBase.next() ? fieldsOf(savedBase) : null;
-    newBase = oldBase;
+    begin(savedBase.next() ? fieldsOf(savedBase) : null);
+  }
+
+  void begin(byte[] savedBase) {
+    oldBase = savedBase;
+    newBase = savedBase;
   }
 
   /** Applies a row that adds or retracts the base. The two may come in either order. */
