@@ -12,6 +12,7 @@ import zlib
 from collections import defaultdict
 from html.parser import HTMLParser
 from pathlib import Path
+from typing import Any
 from urllib.parse import urldefrag, urljoin, urlsplit
 
 LONGEST_CHAIN = 20
@@ -26,7 +27,7 @@ class Page(HTMLParser):
         self.links: dict[str, str] = {}
         self.feed(html)
 
-    def handle_starttag(self, tag: str, attrs: list) -> None:
+    def handle_starttag(self, tag: str, attrs: list[tuple[str, Any]]) -> None:
         named = dict(attrs)
         self.inside = tag
         self.target = urldefrag(urljoin(self.url, named.get("href", ""))).url
@@ -54,7 +55,7 @@ class Page(HTMLParser):
 
 def read_crawl(folder: Path) -> dict[str, "Page | str | None"]:
     """Gives each URL its page, the target of its redirect, "" for another file, or None."""
-    crawl: dict = {}
+    crawl: dict[str, Any] = {}
     for file in sorted(folder.iterdir()):
         if file.suffix == ".jsonl":
             for line in file.read_text().splitlines():
@@ -70,7 +71,7 @@ def read_crawl(folder: Path) -> dict[str, "Page | str | None"]:
     return crawl
 
 
-def take(crawl: dict, url: str, response: str) -> None:
+def take(crawl: dict[str, Any], url: str, response: str) -> None:
     head, body = response.split("\r\n\r\n", 1)
     status = int(head.split()[1])
     headers = defaultdict(list)
@@ -94,7 +95,7 @@ def mix(z: int) -> int:
     return (z ^ z >> 31) >> 1
 
 
-def bands(words: list[str]) -> list[tuple]:
+def bands(words: list[str]) -> list[tuple[int, ...]]:
     if len(words) < 10:
         return []
     shingles = {zlib.crc32(" ".join(words[i:i + 3]).encode()) for i in range(len(words) - 2)}
@@ -108,7 +109,7 @@ def clusters(pages: dict[str, Page]) -> dict[str, str]:
     def root(url: str) -> str:
         return url if parent[url] == url else root(parent[url])
 
-    seen: dict[tuple, str] = {}
+    seen: dict[tuple[int, ...], str] = {}
     for url, page in pages.items():
         for band in bands(page.words):
             low, high = sorted([root(url), root(seen.setdefault(band, url))])
@@ -131,12 +132,12 @@ def page_rank(votes: set[tuple[str, str]]) -> dict[str, int]:
     return ranks
 
 
-def tables(crawl: dict) -> dict:
+def tables(crawl: dict[str, Any]) -> dict[str, Any]:
     pages = {url: page for url, page in crawl.items() if isinstance(page, Page)}
     seen = {"redirect cycle": 0, "long chain": 0, "canonical cycle": 0}
 
     def landing(url: str) -> "str | None":
-        passed = []
+        passed: list[str] = []
         while url in crawl:
             if url in passed or len(passed) == LONGEST_CHAIN:
                 seen["redirect cycle" if url in passed else "long chain"] += 1
@@ -153,15 +154,15 @@ def tables(crawl: dict) -> dict:
         url = start
         for _ in range(LONGEST_CHAIN):
             named = pages[url].canonical and landing(pages[url].canonical)
-            if named not in pages or named == url:
+            if not named or named not in pages or named == url:
                 return url
             url = named
         seen["canonical cycle"] += 1
         return start
 
-    def end(url: str) -> "str | None":
+    def end(url: str) -> Any:
         landed = landing(url)
-        return original(landed) if landed in pages else landed
+        return original(landed) if landed and landed in pages else landed
 
     originals = {url: page for url, page in pages.items() if end(url) == url}
     indexed = {url: page for url, page in originals.items() if not page.says("noindex")}
