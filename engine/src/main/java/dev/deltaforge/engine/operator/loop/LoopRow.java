@@ -9,10 +9,7 @@ import dev.deltaforge.zset.ZSetCursor;
 public enum LoopRow {
   /** An entry of an {@link Inbox}, by which this run changes a round's difference. */
   MESSAGE,
-  /**
-   * The next round in which the key needs attention, even if it gets no message. Its saved base and
-   * {@link LoopHistory} may follow.
-   */
+  /** The next round in which the key needs attention, even if it gets no message. */
   DUE,
   /** The value that the key had before the loop. Saved. */
   BASE,

@@ -40,12 +40,8 @@ final class LoopValues<K, B, V, R> {
 
   /** Starts on a key, given its saved base. */
   void begin(Cursor savedBase) {
-    begin(savedBase.next() ? fieldsOf(savedBase) : null);
-  }
-
-  void begin(byte[] savedBase) {
-    oldBase = savedBase;
-    newBase = savedBase;
+    oldBase = savedBase.next() ? fieldsOf(savedBase) : null;
+    newBase = oldBase;
   }
 
   /** Applies a row that adds or retracts the base. The two may come in either order. */

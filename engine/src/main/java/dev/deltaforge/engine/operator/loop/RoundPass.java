@@ -11,6 +11,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.ZSetCursor;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +24,7 @@ import java.util.Objects;
  * self, it is due again in each round for which it has a saved difference.
  */
 final class RoundPass<K, B, V, E, M, R> {
-  private static final int TRAVELLING_BYTES = 512;
+  private static final int NEVER = Integer.MAX_VALUE;
   private static final int PACK_BYTES = 4 << 10;
 
   private final Round<K, B, V, E, M, R> round;
@@ -46,7 +47,7 @@ final class RoundPass<K, B, V, E, M, R> {
   // Of the current key.
   private boolean hasRow;
   private boolean isHandedOn;
-  private final LoopHistory history;
+  private int due;
 
   // Of the current edge. The inbox is null until it has a message.
   private Inbox<R> alongEdge;
@@ -74,8 +75,6 @@ final class RoundPass<K, B, V, E, M, R> {
     saved = context.saved(round.sets().get(0));
     check = context.saved(round.sets().get(0));
     values = new LoopValues<>(loop, group, round.check());
-    history =
-        new LoopHistory(Math.min(TRAVELLING_BYTES, context.thresholds().spills().blockBytes()));
     message = new RowWriter().telling(round.check());
   }
 
@@ -91,22 +90,24 @@ final class RoundPass<K, B, V, E, M, R> {
       return;
     }
     Inbox<R> messages = take(LoopRow.MESSAGE);
-    recall();
+    hasRow = isAt(LoopRow.DUE) ? group.next() : hasRow;
+    values.begin(LoopRow.BASE.in(saved, group, prefix));
     for (; isAt(LoopRow.BASE); hasRow = group.next()) {
       values.changeBase(group);
       handOn();
     }
-    Inbox<R> old = values.newInbox();
-    advance(old, messages, take(LoopRow.CHANGED));
+    advance(messages, take(LoopRow.CHANGED));
     if (isHandedOn) {
-      sendDue(old);
+      LoopRow.DUE.begin(group, out).writeLong(due);
+      context.send(round.next(), out, 1);
+      lastRoundWithWork = Math.max(lastRoundWithWork, due == NEVER ? 0 : due);
     }
   }
 
-  /** Fills {@code old} with the saved inbox of this round. */
-  private void advance(Inbox<R> old, Inbox<R> messages, Inbox<R> changed) {
+  private void advance(Inbox<R> messages, Inbox<R> changed) {
     int number = round.number();
-    List<byte[]> difference = history.split(number, old);
+    Inbox<R> old = values.newInbox();
+    List<byte[]> difference = readHistory(old);
     Inbox<R> now = values.newInbox();
     now.addAll(old);
     now.addAll(changed);
@@ -142,43 +143,23 @@ final class RoundPass<K, B, V, E, M, R> {
     }
   }
 
-  /** Gets the key's saved base and history from its row that is due, or else from the state. */
-  private void recall() {
-    byte[] base = null;
-    boolean hasTravelled = false;
-    if (isAt(LoopRow.DUE)) {
-      var unusedRound = fieldsOf(group).readLong();
-      hasTravelled = in.position() < group.length();
-      if (hasTravelled) {
-        int length = (int) in.readLong();
-        int end = in.position() + Math.max(0, length);
-        base = length < 0 ? null : Arrays.copyOfRange(group.row(), in.position(), end);
-        history.take(group.row(), end, group.length());
-      }
-      hasRow = group.next();
-    }
-    if (hasTravelled) {
-      values.begin(base);
-    } else {
-      values.begin(LoopRow.BASE.in(saved, group, prefix));
-      history.lookUp(LoopRow.DIFFERENCE.in(saved, group, prefix), group, round.number());
-    }
-  }
-
-  private void sendDue(Inbox<R> old) {
+  /** Adds up the saved differences before this round, returns its own, and finds the next. */
+  private List<byte[]> readHistory(Inbox<R> before) {
+    List<byte[]> own = new ArrayList<>();
     // The first update may differ from the start, without any message.
-    int due = round.number() == 0 ? 1 : history.nextRound;
-    LoopRow.DUE.begin(group, out).writeLong(due);
-    byte[] base = values.oldBase;
-    if (history.canTravel() && (base == null || base.length <= TRAVELLING_BYTES)) {
-      out.writeLong(base == null ? -1 : base.length);
-      if (base != null) {
-        out.writeBytes(base, 0, base.length);
+    due = round.number() == 0 ? 1 : NEVER;
+    Cursor rows = LoopRow.DIFFERENCE.in(saved, group, prefix);
+    while (due == NEVER && rows.next()) {
+      int number = (int) fieldsOf(rows).readLong();
+      if (number < round.number()) {
+        before.add(rows.row(), in.position(), rows.length(), 1);
+      } else if (number == round.number()) {
+        own.add(Arrays.copyOfRange(rows.row(), in.position(), rows.length()));
+      } else {
+        due = number;
       }
-      history.appendTo(out, old);
     }
-    context.send(round.next(), out, 1);
-    lastRoundWithWork = Math.max(lastRoundWithWork, due == LoopHistory.NEVER ? 0 : due);
+    return own;
   }
 
   private void sendDifference(List<byte[]> entries, int weight) {
