@@ -133,8 +133,8 @@ def write_loads(args, first, last):
     loads = ",".join(kinds_of(args)[1:max(1, last) + 1])
     for batch in write_files(args, "zst", loads, "--from", str(first)):
         folder = Path(batch["folder"])
-        if args.warc and not folder.name.endswith("build"):
-            classes = f"{args.warc}:{args.home}/lib/core/*:{args.home}/lib/jobs/*"
+        if args.warc and args.warc[0] <= int(folder.name.partition("-")[0]) <= args.warc[1]:
+            classes = f"{args.home}/bench-classes:{args.home}/lib/core/*:{args.home}/lib/jobs/*"
             subprocess.run(["java", "-Xmx400m", "-XX:+UseSerialGC", "-cp", classes,
                             "dev.deltaforge.benchmarks.harness.ToWarc", folder], check=True)
         emit(load=folder.name, bytes=batch["bytes"])
@@ -325,7 +325,8 @@ def main():
     parser.add_argument("--files", type=int, default=5, help="of each load, on each worker")
     parser.add_argument("--ahead", type=int, metavar="LOADS",
                         help="generate only so many loads in advance. For senders on machines of their own")
-    parser.add_argument("--warc", metavar="CLASSES", help="send web archives. Name qa/benchmarks/target/classes")
+    parser.add_argument("--warc", type=int, nargs=2, metavar=("FIRST", "LAST"),
+                        help="send these loads as web archives. Copy qa/benchmarks/target/classes to HOME/bench-classes")
     parser.add_argument("--start", type=float, help="with --first: the Unix time at which that load begins")
     parser.add_argument("--pause", type=float, default=10, help="seconds from the build's version to the next load")
     parser.add_argument("--period", type=float, default=25, help="seconds from the start of a load to the next")
