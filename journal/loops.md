@@ -22,17 +22,25 @@ So there is one operator, and it saves differences.
 
 ## What it costs
 
-300,000 pages with 3.15 million links, 39,000 of them to one page. Core-seconds of all tasks, in a test kit's JVM on an overloaded machine, so they are rough. Builds ran once and cold, which flatters the shares. The small change ran three times.
+`qa/benchmarks/run loops`: 300,000 pages with 3.5 million links, on one warm server of 8 cores. Core-seconds of the whole server, as the range of six runs. A share is of a warm full run.
 
-| loop | build | 0.04% of the pages | 2% | state |
+| loop | full run | 0.04% of the pages | share | state |
 | --- | --- | --- | --- | --- |
-| hops from 30 seeds | 19.6 | 0.23 to 0.42 | 5.1 | 42 MB |
-| PageRank, 10 rounds, 7 bits | 54 | 8.0 to 9.1 | 46 | 50 MB |
-| PageRank, 50 rounds, 4 bits | 75 | 10.7 to 14.0 | 68 | 78 MB |
+| hops from 100 seeds | 17.5 to 20.2 | 0.31 to 0.37 | 0.018 to 0.019 | 38 MB |
+| PageRank, 10 rounds, 7 bits | 38 to 44 | 5.3 to 5.8 | 0.129 to 0.144 | 51 MB |
+| PageRank, 50 rounds, 4 bits | 41 to 47 | 5.1 to 5.7 | 0.112 to 0.128 | 56 MB |
 
-**PageRank misses its aim** of a tenth of a build, at 0.14 to 0.19. Rounding stops a change from spreading, but the exact sums still change at every neighbour, so a small change rewrites a third of the state. Each visit also reads the key's whole history.
+The edges with one round take 26.5 MB. With 10 rounds, a change of 5% cost 0.92 to 1.07 of a full run. One of 50% was run in full, and cost 1.13 to 1.40 with its upload, which the yardstick lacks.
 
-At first the changed edges went from round to round one by one. Packing each key's into one row took the three builds from 24.7, 63 and 114 to the figures above.
+**PageRank misses its aim** of a tenth. Rounding stops a change from spreading, but the exact sums still change at every neighbour. So a small change sends a twentieth of a full run's messages, and makes a quarter of its visits to keys.
+
+| tried | gain by itself | kept? |
+| --- | --- | --- |
+| Packing each key's changed edges into one row | Cold builds fell by 14 to 34% | yes |
+| One sum along an edge in place of up to four messages, with built-in longs added without a codec (timed together) | A small change fell from 7.6 to 5.5 with 10 rounds, and from 6.1 to 5.2 with 50. Full runs fell as much, so the share did not | yes |
+| Carrying a key's saved history from round to round (`1013fd04e`) | 5% with 10 rounds and 15% with 50, to shares of 0.12 and 0.10 | no: 115 lines, and a second path |
+
+We had expected a third from the last, since lookups were 45% of the profile. Probably a round's first visits and its lookups of edges still scan most blocks. Edges in a set of their own would make those blocks fewer, and are untried.
 
 ## Not built
 
