@@ -3,6 +3,7 @@ package dev.deltaforge.api.codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * An immutable text that stays in UTF-8, for a function that reads large texts byte by byte.
@@ -25,6 +26,13 @@ public final class Utf8 {
   /** Returns this text, with U+FFFD for each unpaired surrogate. */
   public static Utf8 of(String text) {
     return new Utf8(RowWriter.utf8Of(text));
+  }
+
+  /** Returns the text in a part of an array, with U+FFFD for whatever is not UTF-8. */
+  public static Utf8 of(byte[] utf8, int from, int to) {
+    Objects.checkFromToIndex(from, to, utf8.length);
+    byte[] copy = Arrays.copyOfRange(utf8, from, to);
+    return Utf8Validator.isValid(copy) ? new Utf8(copy) : of(new String(copy, UTF_8));
   }
 
   /** Returns the number of bytes. */

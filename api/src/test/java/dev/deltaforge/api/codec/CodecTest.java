@@ -74,6 +74,15 @@ class CodecTest {
   }
 
   @Test
+  void utf8FromBytesIsAlwaysValid() {
+    byte[] bytes = {'a', (byte) 0xC3, (byte) 0xA9, 'b'};
+
+    assertThat(Utf8.of(bytes, 1, 4)).isEqualTo(Utf8.of("éb"));
+    assertThat(Utf8.of(bytes, 0, 2)).isEqualTo(Utf8.of("a\uFFFD"));
+    assertThat(Utf8.of(bytes, 2, 2).length()).isZero();
+  }
+
+  @Test
   void longsKeepTheirOrder() {
     holds(Codec.of(Long.class), CodecTest::anyLong, Comparator.naturalOrder());
   }

@@ -51,7 +51,7 @@ public final class Crawler {
             .map(fields -> fields + "}")
             .collect(joining(","));
     return "{\"url\":%s,\"text\":%s,\"links\":[%s]}\n"
-        .formatted(quote(page.url()), quote(page.text()), links);
+        .formatted(quote(page.url()), quote(page.text().toString()), links);
   }
 
   /** A page that is gone, or has moved for good, leaves the index. */

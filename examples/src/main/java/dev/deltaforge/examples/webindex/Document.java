@@ -46,7 +46,7 @@ public record Document(
     return new Document(
         source,
         Surrogates.mend(page.head().title()),
-        Surrogates.mend(extract.text()),
+        extract.text().toString(),
         page.head()
             .canonical()
             .flatMap(link -> new Targets(link.base()).of(link.href()))
@@ -63,7 +63,7 @@ public record Document(
 
   /** Returns its terms and weighted links, as the four tables count them. */
   public Page page() {
-    return Page.of(new Extract(url, text, links));
+    return Page.of(new Extract(url, Utf8.of(text), links));
   }
 
   private static void addRules(String list, Set<String> rules) {

@@ -11,14 +11,13 @@ import java.util.Map;
 /** What a reader sees of a page. Two fetches that differ only in their markup have equal ones. */
 @CaseSensitive
 @ReplacesSurrogates
-public record Extract(String url, String text, List<Outlink> links) {
+public record Extract(String url, Utf8 text, List<Outlink> links) {
   /** A link, and the text of its anchor. */
   public record Outlink(String target, String anchor) {}
 
   /** Reads the page at {@code url}, which must have a normal form. */
   public static Extract of(String url, String html) {
-    Extract read = of(url, Utf8.of(html));
-    return new Extract(read.url, Surrogates.mend(read.text), read.links);
+    return of(url, Utf8.of(html));
   }
 
   static Extract of(String url, Utf8 html) {

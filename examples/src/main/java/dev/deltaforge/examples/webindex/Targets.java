@@ -41,14 +41,18 @@ final class Targets {
   }
 
   /**
-   * Returns whether the link has a common scheme that is not the web's. For such a scheme jsoup has
+   * Returns whether the link has a plain scheme that is not the web's. For such a scheme jsoup has
    * Java search the class path for a handler and then throw, which is slow.
    */
   private static boolean leavesTheWeb(String href) {
-    return href.startsWith("javascript:")
-        || href.startsWith("mailto:")
-        || href.startsWith("tel:")
-        || href.startsWith("whatsapp:");
+    int end = 0;
+    while (end < href.length() && isInHost(href.charAt(end))) {
+      end++;
+    }
+    // Java drops the prefix "url:".
+    return href.startsWith(":", end)
+        && Character.isLetter(href.charAt(0))
+        && !(href.startsWith("http:") || href.startsWith("https:") || href.startsWith("url:"));
   }
 
   /** Returns the link's target if the link is plain. */

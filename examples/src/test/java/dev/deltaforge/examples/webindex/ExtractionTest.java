@@ -50,6 +50,15 @@ class ExtractionTest {
     assertThat(Url.parse(url)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sms:", "a-b.1:", "1a:", ":", "url:", "jar:", "httpx:", "http:", "a/b:"})
+  void aLinkWithAnySchemeLeadsWhereJsoupSays(String start) {
+    String html = "<a href=%sx>x</a><a href=%<shttp://b.com/>b</a>".formatted(start);
+
+    assertThat(Page.parse("http://a.com/", Utf8.of(html)))
+        .isEqualTo(ByTheBook.page("http://a.com/", html));
+  }
+
   @Test
   void termsAreMeasuredInCodePointsBeforeLowerCasing() {
     String longest = "İ".repeat(40);

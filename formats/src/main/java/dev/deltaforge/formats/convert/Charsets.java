@@ -3,7 +3,7 @@ package dev.deltaforge.formats.convert;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.deltaforge.formats.json.Utf8Validator;
+import dev.deltaforge.api.codec.Utf8Validator;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package dev.deltaforge.formats.convert;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.deltaforge.formats.json.Utf8Validator;
+import dev.deltaforge.api.codec.Utf8Validator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

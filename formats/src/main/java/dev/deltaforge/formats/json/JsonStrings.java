@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.json;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Utf8Validator;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

@@ -2,6 +2,7 @@ package dev.deltaforge.examples.webindex.html;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.api.codec.Utf8;
 import dev.deltaforge.examples.webindex.html.Html.Anchor;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,10 @@ final class Text {
 
   private record Started(int index, int textStart) {}
 
+  private interface Slicer<T> {
+    T of(byte[] utf8, int from, int to);
+  }
+
   private Text(String base) {
     this.base = base;
     chars[0] = ' ';
@@ -43,7 +48,7 @@ final class Text {
   static Html of(Element root, String base) {
     Text text = new Text(base);
     text.walk(root);
-    return new Html(text.since(0), text.anchors);
+    return new Html(text.since(0, Utf8::of), text.anchors);
   }
 
   /** Uses no recursion, since repairs can make a tree far deeper than its tags nest. */
@@ -86,8 +91,9 @@ final class Text {
     if (isAnchor(element)) {
       Started anchor = started.remove(started.size() - 1);
       String rel = element.rel == null ? "" : element.rel.decode();
-      anchors.set(
-          anchor.index(), new Anchor(base, element.href.decode(), rel, since(anchor.textStart())));
+      String text =
+          since(anchor.textStart(), (utf8, from, to) -> new String(utf8, from, to - from, UTF_8));
+      anchors.set(anchor.index(), new Anchor(base, element.href.decode(), rel, text));
     }
     if (chars[length - 1] == ' ') {
       return;
@@ -173,7 +179,7 @@ final class Text {
   }
 
   /** Returns the text from there on, trimmed. */
-  private String since(int start) {
+  private <T> T since(int start, Slicer<T> slicer) {
     int end = length;
     while (start < end && (chars[start] & 0xFF) <= ' ') {
       start++;
@@ -181,7 +187,7 @@ final class Text {
     while (start < end && (chars[end - 1] & 0xFF) <= ' ') {
       end--;
     }
-    return new String(chars, start, end - start, UTF_8);
+    return slicer.of(chars, start, end);
   }
 
   private static boolean isAnchor(Element element) {

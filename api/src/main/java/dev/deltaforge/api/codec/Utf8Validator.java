@@ -1,22 +1,13 @@
-package dev.deltaforge.formats.json;
-
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+package dev.deltaforge.api.codec;
 
 /** Checks UTF-8 as RFC 3629 does: no overlong forms, no surrogates, and nothing above U+10FFFF. */
 public final class Utf8Validator {
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long HIGH_BITS = 0x8080808080808080L;
-
   private Utf8Validator() {}
 
+  /** Returns whether all of the array is valid. */
   public static boolean isValid(byte[] text) {
     for (int at = 0, length; at < text.length; at += length) {
-      while (at + Long.BYTES < text.length && ((long) LONGS.get(text, at) & HIGH_BITS) == 0) {
-        at += Long.BYTES;
-      }
+      at = text[at] < 0 ? at : Bytes.indexOfNonAscii(text, at, text.length - 1);
       length = text[at] >= 0 ? 1 : sequenceLength(text, at);
       if (length == 0) {
         return false;
@@ -26,7 +17,7 @@ public final class Utf8Validator {
   }
 
   /** Returns the length of the sequence that starts with this byte above ASCII, or 0 if invalid. */
-  static int sequenceLength(byte[] bytes, int at) {
+  public static int sequenceLength(byte[] bytes, int at) {
     int lead = bytes[at] & 0xFF;
     int length = lead < 0xE0 ? 2 : lead < 0xF0 ? 3 : 4;
     if (lead < 0xC2 || lead > 0xF4 || length > bytes.length - at) {
