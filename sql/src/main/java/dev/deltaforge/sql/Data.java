@@ -24,7 +24,10 @@ record Data(Source source, String rows, RowType type, List<Column> columns) {
 
   Data filter(List<? extends Expr> conditions) {
     String test = String.join(" && ", conditions.stream().map(row()::holds).toList());
-    return test.isEmpty() ? this : with(source.let("%s.filter(r -> %s)", rows, test));
+    // An error would name only the rows' type, which may be of another view.
+    String java =
+        "%s.filter(r -> { try { return %s; } catch (RuntimeException e) { throw new RuntimeException(\"in the view %s: \" + e, e); } })";
+    return test.isEmpty() ? this : with(source.let(java, rows, test, source.name));
   }
 
   Data with(String otherRows) {

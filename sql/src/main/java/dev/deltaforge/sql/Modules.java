@@ -137,14 +137,17 @@ final class Modules {
         : 1;
   }
 
-  /** Ends a module with a map to its record {@code Row}, and then with {@code last}. */
+  /** Ends a module with a map to the rows that it hands on, and then with {@code last}. */
   private void finish(
       Source source, String rows, List<Field> fields, List<Code> values, String last) {
-    RowType row = source.declare(new RowType("Row", fields.stream().map(Field::slot).toList()));
+    RowType row =
+        source.declare(
+            new RowType(source.name + "_row", fields.stream().map(Field::slot).toList()));
     String name = Source.classOf(source.name);
-    String map = "Rows<Row> rows = %s.map(Row.class, r -> %s); ".formatted(rows, row.make(values));
+    String map =
+        "var rows = %s.map(%s.class, r -> %s); ".formatted(rows, row.name(), row.make(values));
     sources.put(name, source.finish(map + last + " return rows;"));
-    tables.put(source.name, new RowType(name + ".Row", row.slots()));
+    tables.put(source.name, new RowType(name + "." + row.name(), row.slots()));
   }
 
   private static String namesOf(List<Field> key) {

@@ -11,6 +11,7 @@ import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.util.TimestampString;
 
 /** Gives Calcite's literals and calls their meaning. */
@@ -111,17 +112,19 @@ final class Scalars {
     return Functions.find(name, operands).orElseThrow(() -> Refusal.ofFunction(name, usage));
   }
 
-  /** Only a cast that the user wrote may lose anything. */
+  /** Only a cast that the user wrote may lose anything, or fail on a row. */
   private static Expr cast(Expr value, RexCall call) {
     Type type = Type.of(call.getType());
     boolean isWritten = call.getOperator().equals(Dialect.WRITTEN_CAST);
+    boolean parses =
+        SqlTypeUtil.isCharacter(call.getOperands().get(0).getType()) && !value.columns().isEmpty();
     if (value.type() == Type.DECIMAL && type == Type.VARCHAR) {
       Expr shown = padded(value, call.getOperands().get(0).getType());
       return Exprs.call(type, "$0.toPlainString()", shown);
     } else if (isWritten && type == Type.DECIMAL) {
       String size = call.getType().getPrecision() + ", " + call.getType().getScale();
       return Exprs.call(type, "Numbers.fit($0, " + size + ")", Exprs.cast(value, type));
-    } else if (!isWritten && type != value.type() && type.widensTo(value.type())) {
+    } else if (!isWritten && type != value.type() && (parses || type.widensTo(value.type()))) {
       throw Refusal.of("A %s in the place of a %s, without a CAST,".formatted(value.type(), type));
     }
     return value;

@@ -91,17 +91,17 @@ final class Source {
     return prefix + counts.merge(prefix, 1, Integer::sum);
   }
 
-  /** Returns the module, which hands on rows of its record {@code Row}. */
+  /** Returns the module, which hands on rows of its record {@code NAME_row}. */
   String finish(String lastStatements) {
     return HEAD
         + """
-        public final class %1$s implements JobModule<Rows<%1$s.Row>> {
+        public final class %1$s implements JobModule<Rows<%1$s.%5$s_row>> {
         %2$s
-          public Rows<Row> define(Pipeline pipeline) {
+          public Rows<%5$s_row> define(Pipeline pipeline) {
         %3$s    %4$s
           }
         }
         """
-            .formatted(classOf(name), members, body, lastStatements);
+            .formatted(classOf(name), members, body, lastStatements, name);
   }
 }

@@ -57,6 +57,7 @@ class RefusalsTest {
           SELECT~STDDEV(a) FROM t => 5: STDDEV is not supported
           SELECT -a AS a FROM t~ORDER BY a + 1 LIMIT 2 => 5: a is both a column and an alias
           SELECT k AS a FROM t~QUALIFY RANK() OVER (ORDER BY a) = 1 => 5: a is both a column and an alias
+          SELECT w + 1 FROM u => 4: A VARCHAR in the place of a
           DELETE FROM t => 4: Expected a query
           SELECT 1;~INSERT INTO t VALUES (1, 2, 3) => 5: Expected CREATE TABLE
           SELECT 1;~CREATE VIEW T AS SELECT 2 => 5: There is a table or view T already

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job of SQL through deployments, and on rows that it cannot take. */
 class SqlJobTest {
@@ -187,6 +189,23 @@ class SqlJobTest {
     store.run(Mode.INCREMENTAL);
 
     assertThat(store.lines("single")).containsExactly("{\"id\":3}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1 / a FROM t",
+        "SELECT k FROM t WHERE 1 / a > 0",
+        "SELECT SUM(1 / a) FROM t",
+        "SELECT COUNT(*) FROM t GROUP BY 1 / a",
+        "SELECT b FROM t JOIN s ON 1 / a = b"
+      })
+  void aFailureNamesItsView(String query) throws IOException {
+    store.deploy(Comparison.TABLES + "CREATE MATERIALIZED VIEW faulty AS " + query);
+    store.submit("t", "{\"id\":1,\"a\":0}");
+
+    assertThatThrownBy(() -> store.run(Mode.AUTO))
+        .hasMessageContainingAll("faulty", "division by zero");
   }
 
   /**
