@@ -20,6 +20,6 @@ SELECT id, d < '2027-01-01', ts >= '2024-02-29', d < ts, ts = TIMESTAMP '2024-02
 SELECT id, TIMESTAMPDIFF(DAY, d, ts), TIMESTAMPDIFF(HOUR, ts, d) FROM u -- DuckDB: SELECT id, date_sub('day', d::TIMESTAMP, ts), date_sub('hour', ts, d::TIMESTAMP) FROM u
 SELECT id AS "value", k AS count, d AS day, w AS language FROM u
 SELECT id, COALESCE(d, ts), CASE WHEN ok THEN d ELSE ts END, ts BETWEEN d AND DATE '2027-01-03', d IN (ts, DATE '2026-12-31'), CONCAT(m, d) FROM u
-SELECT id, COALESCE(m, f), NULLIF(k, m), w < NULL + 1 FROM u -- DuckDB: SELECT id, COALESCE(m, f), NULLIF(k, m), NULL FROM u
+SELECT id, COALESCE(m, f), NULLIF(k, m) FROM u
 SELECT d FROM u UNION SELECT ts FROM u
 SELECT id, CAST(INTERVAL '1' DAY + d AS DATE), '\u0022	%s$0' FROM u

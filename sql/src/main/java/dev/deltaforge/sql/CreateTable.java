@@ -26,11 +26,9 @@ record CreateTable(List<Field> fields, List<Field> key) {
       }
       fields.add(isRequired || words.accept("NOT NULL") ? field.notNull() : field);
     } while (words.accept(","));
-    if (!words.accept(")")) {
-      throw words.unexpected("NOT NULL, PRIMARY KEY or the column's end");
-    }
-    words.expectEnd();
-    if (keys.size() != 1) {
+    if (!words.accept(")") || !words.isAtEnd()) {
+      throw words.unexpected("NOT NULL, PRIMARY KEY or the end of the column or statement");
+    } else if (keys.size() != 1) {
       throw words.problem("A table needs one PRIMARY KEY, by which batches change its rows");
     }
     List<Field> key = new ArrayList<>();

@@ -1,7 +1,6 @@
 package dev.deltaforge.sql;
 
 import dev.deltaforge.sql.Expr.Column;
-import dev.deltaforge.sql.Expr.Form;
 import dev.deltaforge.sql.Plan.Filter;
 import dev.deltaforge.sql.Plan.Join;
 import dev.deltaforge.sql.Plan.Kind;
@@ -12,9 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -33,15 +30,11 @@ final class Filters {
     List<Expr> rest = new ArrayList<>(new LinkedHashSet<>(conditions));
     Plan below = plan;
     if (plan instanceof Join join) {
-      Set<Column> right = join.right().columns();
-      if (join.kind() == Kind.INNER
-          || (join.kind() == Kind.LEFT && rest.stream().anyMatch(it -> isNullWithout(right, it)))) {
+      if (join.kind() == Kind.INNER) {
         return join(List.of(join.left(), join.right()), Relation.concat(join.expressions(), rest));
       }
       List<Expr> ofLeft = take(rest, join.left().columns());
-      if (!ofLeft.isEmpty()) {
-        below = join.of(apply(join.left(), ofLeft), join.right());
-      }
+      below = ofLeft.isEmpty() ? join : join.of(apply(join.left(), ofLeft), join.right());
     } else if (plan instanceof Union union) {
       below = into(union, take(rest, union.columns()));
     } else if (plan instanceof Window window) {
@@ -67,9 +60,7 @@ final class Filters {
         next = takeKeys(new ArrayList<>(rest), left, inputs.get(i).columns()).isEmpty() ? next : i;
       }
       Plan input = inputs.remove(next);
-      List<Expr> own = take(rest, input.columns());
-      rest.forEach(it -> impliedFor(input.columns(), it).ifPresent(own::add));
-      Plan right = apply(input, own);
+      Plan right = apply(input, take(rest, input.columns()));
       joined =
           joined == null
               ? right
@@ -112,9 +103,8 @@ final class Filters {
 
   /** Removes and returns the conditions that need only these columns. */
   static List<Expr> take(List<Expr> conditions, Set<Column> columns) {
-    Predicate<Expr> fits = it -> columns.containsAll(it.columns());
-    List<Expr> taken = new ArrayList<>(conditions.stream().filter(fits).toList());
-    conditions.removeIf(fits);
+    var taken = conditions.stream().filter(it -> columns.containsAll(it.columns())).toList();
+    conditions.removeAll(taken);
     return taken;
   }
 
@@ -138,26 +128,6 @@ final class Filters {
     } else if (plan != Plan.Scan.ONE_ROW) {
       inputs.add(plan);
     }
-  }
-
-  /** Returns what an OR over several inputs asks of one of them, in each of its branches. */
-  private static Optional<Expr> impliedFor(Set<Column> columns, Expr condition) {
-    List<Expr> branches = new ArrayList<>();
-    for (Expr branch : condition.terms(Form.OR)) {
-      List<Expr> own = take(new ArrayList<>(branch.terms(Form.AND)), columns);
-      own.removeIf(it -> Exprs.mayFail(it) || it.columns().isEmpty());
-      if (own.isEmpty()) {
-        return Optional.empty();
-      }
-      branches.add(Exprs.all(Form.AND, own));
-    }
-    return Optional.of(Exprs.all(Form.OR, branches));
-  }
-
-  private static boolean isNullWithout(Set<Column> columns, Expr value) {
-    return value instanceof Expr.Call
-        ? value.operands().stream().anyMatch(it -> isNullWithout(columns, it))
-        : columns.contains(value);
   }
 
   private static Plan into(Union union, List<Expr> conditions) {

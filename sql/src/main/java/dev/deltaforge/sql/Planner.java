@@ -12,7 +12,6 @@ import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelFieldCollation;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
-import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.core.CorrelationId;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
@@ -29,7 +28,6 @@ import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.util.ImmutableBitSet;
 
 /** Turns Calcite's unoptimized tree for one query into steps that the public API has. */
 final class Planner {
@@ -53,8 +51,7 @@ final class Planner {
 
   /** Returns a query's plan, or throws a {@link Refusal}. */
   Relation relation(RelNode node) {
-    List<Type> types =
-        RelOptUtil.getFieldTypeList(node.getRowType()).stream().map(Type::of).toList();
+    var types = RelOptUtil.getFieldTypeList(node.getRowType()).stream().map(Type::of).toList();
     if (node instanceof TableScan scan) {
       String name = scan.getTable().getQualifiedName().get(0);
       List<Column> columns = types.stream().map(Column::new).toList();
@@ -76,12 +73,7 @@ final class Planner {
     } else if (node instanceof Join join) {
       return join(join);
     } else if (node instanceof Aggregate aggregate) {
-      Relation input = relation(aggregate.getInput());
-      List<Relation> sets =
-          aggregate.getGroupSets().stream()
-              .map(it -> groups(aggregate, it, input, Scan.ONE_ROW))
-              .toList();
-      return sets.size() == 1 ? sets.get(0) : Relation.union(sets);
+      return groups(aggregate, Scan.ONE_ROW);
     } else if (node instanceof SetOp set) {
       return set.getInputs().stream()
           .map(it -> cast(relation(it), types))
@@ -115,9 +107,8 @@ final class Planner {
 
   /** Returns the outer rows with a query's one row, if it is an aggregate without groups. */
   Relation attachTotal(RelNode node, Plan outer) {
-    if (node instanceof Aggregate total
-        && total.getGroupSets().equals(List.of(ImmutableBitSet.of()))) {
-      return groups(total, ImmutableBitSet.of(), relation(total.getInput()), outer);
+    if (node instanceof Aggregate total && total.getGroupCount() == 0) {
+      return groups(total, outer);
     } else if (node instanceof Project project && !project.containsOver()) {
       Relation input = attachTotal(project.getInput(), outer);
       return input == null ? null : scope(project, input).project(project);
@@ -180,27 +171,20 @@ final class Planner {
     return new Relation(correlate(Kind.ANTI, kept.plan(), on(join, other.plan(), values)), padded);
   }
 
-  /** Plans one grouping set. If that is empty, each of the outer rows gets its result. */
-  private static Relation groups(Aggregate node, ImmutableBitSet set, Relation input, Plan outer) {
+  /** Without a GROUP BY, each of the outer rows gets the result. */
+  private Relation groups(Aggregate node, Plan outer) {
+    if (node.getGroupSets().size() > 1) {
+      throw Refusal.of("ROLLUP, CUBE or GROUPING SETS", "GROUP BY");
+    }
+    Relation input = relation(node.getInput());
     var aggregates = new Aggregates();
-    List<Expr> results = new ArrayList<>();
-    for (AggregateCall call : node.getAggCallList()) {
-      int absent =
-          call.getArgList().stream().reduce(0, (bits, i) -> 2 * bits + (set.get(i) ? 0 : 1));
-      boolean isGrouping = call.getAggregation().getKind() == SqlKind.GROUPING;
-      results.add(isGrouping ? Exprs.of(absent) : aggregates.add(call, input));
+    var results = node.getAggCallList().stream().map(it -> aggregates.add(it, input)).toList();
+    List<Expr> keys = node.getGroupSet().asList().stream().map(input.values()::get).toList();
+    if (keys.isEmpty()) {
+      return new Relation(aggregates.attach(outer, input.plan()), results);
     }
-    List<Expr> values = set.asList().stream().map(input.values()::get).toList();
-    Relation groups =
-        set.isEmpty()
-            ? new Relation(aggregates.attach(outer, input.plan()), values)
-            : aggregates.groupBy(new Relation(input.plan(), values));
-    List<Expr> keys = new ArrayList<>();
-    for (int key : node.getGroupSet()) {
-      Type type = input.values().get(key).type();
-      keys.add(set.get(key) ? groups.values().get(set.indexOf(key)) : Exprs.nullOf(type));
-    }
-    return new Relation(groups.plan(), Relation.concat(keys, results));
+    Relation groups = aggregates.groupBy(new Relation(input.plan(), keys));
+    return new Relation(groups.plan(), Relation.concat(groups.values(), results));
   }
 
   private static Relation combine(SetOp set, Relation first, Relation second) {

@@ -55,10 +55,8 @@ final class Statement {
     }
   }
 
-  void expectEnd() {
-    if (next < words.size()) {
-      throw unexpected("a semicolon");
-    }
+  boolean isAtEnd() {
+    return next == words.size();
   }
 
   /** Reads a name, with or without quotes. */
@@ -83,7 +81,7 @@ final class Statement {
 
   /** Returns the unread text, on the lines that it has in the file. */
   String rest() {
-    if (next == words.size()) {
+    if (isAtEnd()) {
       throw unexpected("a query");
     }
     Word first = words.get(next);

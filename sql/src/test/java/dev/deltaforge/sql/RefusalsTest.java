@@ -58,6 +58,7 @@ class RefusalsTest {
           SELECT -a AS a FROM t~ORDER BY a + 1 LIMIT 2 => 5: a is both a column and an alias
           SELECT k AS a FROM t~QUALIFY RANK() OVER (ORDER BY a) = 1 => 5: a is both a column and an alias
           SELECT w + 1 FROM u => 4: A VARCHAR in the place of a
+          SELECT k, COUNT(*) FROM t~GROUP BY ROLLUP (k) => 5: ROLLUP, CUBE or GROUPING SETS is not supported
           DELETE FROM t => 4: Expected a query
           SELECT 1;~INSERT INTO t VALUES (1, 2, 3) => 5: Expected CREATE TABLE
           SELECT 1;~CREATE VIEW T AS SELECT 2 => 5: There is a table or view T already
@@ -66,7 +67,7 @@ class RefusalsTest {
           SELECT 1;~CREATE TABLE x (a INT) => 5: A table needs one PRIMARY KEY
           SELECT 1; CREATE TABLE x (a INT,~PRIMARY KEY (b)) => 5: The key's column b is unknown
           SELECT 1; CREATE TABLE x (a INT PRIMARY KEY,~b JSON) => 5: The column or constraint b JSON is not supported
-          SELECT 1; CREATE TABLE x (a INT PRIMARY KEY,~b INT DEFAULT 1) => 5: Expected NOT NULL, PRIMARY KEY or the column's end, but found DEFAULT
+          SELECT 1; CREATE TABLE x (a INT PRIMARY KEY,~b INT DEFAULT 1) => 5: Expected NOT NULL, PRIMARY KEY or the end of the column or statement, but found DEFAULT
           SELECT 1; CREATE TABLE x (a INT PRIMARY KEY,~CHECK (a > 0)) => 5: The column or constraint CHECK ( is not supported
           """)
   void aStatementIsRefused(String query, String message) throws IOException {

@@ -2,6 +2,7 @@ package dev.deltaforge.cli.command;
 
 import dev.deltaforge.engine.job.Declarations;
 import dev.deltaforge.lifecycle.deploy.JobSpec;
+import dev.deltaforge.lifecycle.deploy.SqlCompiler;
 import dev.deltaforge.lifecycle.deploy.SqlJobs;
 import java.nio.file.Path;
 import java.time.DateTimeException;
@@ -97,6 +98,11 @@ public final class BundleOptions {
 
   public Optional<Path> sql() {
     return Optional.ofNullable(sql);
+  }
+
+  /** Returns the name of the job to deploy, if there is one, given that of --pipeline. */
+  public Optional<String> jobOf(Optional<String> pipeline) {
+    return sql == null ? pipeline : Optional.of(SqlCompiler.JOB);
   }
 
   /** Returns the bundle, with the SQL compiled if there is any. */

@@ -11,7 +11,6 @@ import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.lifecycle.backfill.BackfillReport;
 import dev.deltaforge.lifecycle.deploy.Deployer;
 import dev.deltaforge.lifecycle.deploy.JobSpec;
-import dev.deltaforge.lifecycle.deploy.SqlCompiler;
 import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.store.Store;
 import java.util.List;
@@ -74,12 +73,7 @@ public final class DeployCommand extends Subcommand {
   public Integer call() {
     try (Store store = Store.open(job.storage())) {
       JobSpec spec = job.bundle.compiled(named);
-      String pipeline =
-          job.bundle
-              .sql()
-              .map(it -> SqlCompiler.JOB)
-              .or(() -> named)
-              .orElseGet(() -> Deployer.livePipeline(store, spec));
+      String pipeline = job.bundle.jobOf(named).orElseGet(() -> Deployer.livePipeline(store, spec));
       Deployer deployer =
           Deployer.following(store, pipeline, spec)
               .keepingAnswersOf(keptAnswers)

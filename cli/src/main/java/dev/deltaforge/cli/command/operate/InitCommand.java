@@ -8,7 +8,6 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.Deployer;
-import dev.deltaforge.lifecycle.deploy.SqlCompiler;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import java.util.List;
@@ -41,17 +40,11 @@ public final class InitCommand extends Subcommand {
 
   @Override
   public Integer call() {
-    String className =
-        job.bundle
-            .sql()
-            .map(it -> SqlCompiler.JOB)
-            .or(() -> pipeline)
-            .orElseThrow(
-                () ->
-                    new DeltaForgeException(
-                        ErrorCode.BAD_USAGE,
-                        "Name the job with --pipeline NAME, or give it as --sql FILE."));
-    Deployer deployer = new Deployer(className, job.bundle.compiled(pipeline));
+    String name = job.bundle.jobOf(pipeline).orElse(null);
+    if (name == null) {
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "Give --pipeline NAME, or --sql FILE.");
+    }
+    Deployer deployer = new Deployer(name, job.bundle.compiled(pipeline));
     try (Store store = withoutJob(job.storage())) {
       JobCode code = deployer.asFirst().deployTo(store);
       store.reserveSpace();
