@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """On the launcher's cluster, small runs go to the processes that also take uploads. One record kills its worker, one
-loops and one fills the heap. Each must be quarantined, and its sound neighbour published. In the control all are sound."""
+loops and one fills the heap. Each must be quarantined, and its sound neighbour published.
+In the control all are sound."""
 import json
 import time
 
