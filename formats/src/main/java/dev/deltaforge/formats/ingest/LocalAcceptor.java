@@ -32,10 +32,12 @@ public final class LocalAcceptor implements Acceptor {
   /** An upload whose reader may have died counts as under way for so long. */
   private static final Duration AWAITED_FOR = Duration.ofMinutes(1);
 
+  private record UnderWay(String batchId, CompletableFuture<Void> ended) {}
+
   private final Ingest ingest;
   private final Store store;
   private final IntConsumer count;
-  private final Map<String, CompletableFuture<Void>> underWay = new ConcurrentHashMap<>();
+  private final Map<String, UnderWay> underWay = new ConcurrentHashMap<>();
 
   /** The readers that were seen to write to this very store, and not to a copy of it. */
   private final Set<String> knownReaders = ConcurrentHashMap.newKeySet();
@@ -52,7 +54,7 @@ public final class LocalAcceptor implements Acceptor {
   public Ticket begin(String id) {
     UploadContext outlook = store.outlook(id);
     var ended = new CompletableFuture<Void>();
-    underWay.put(outlook.upload(), ended);
+    underWay.put(outlook.upload(), new UnderWay(id, ended));
     count.accept(1);
     ended
         .completeOnTimeout(null, AWAITED_FOR.toSeconds(), TimeUnit.SECONDS)
@@ -66,7 +68,7 @@ public final class LocalAcceptor implements Acceptor {
 
   @Override
   public Submitted accept(Handover upload) {
-    CompletableFuture<Void> begunHere = underWay.remove(upload.outlook().upload());
+    UnderWay begunHere = underWay.remove(upload.outlook().upload());
     try {
       if (begunHere == null || !knownReaders.contains(upload.reader())) {
         boolean isSeen = requireFile(upload);
@@ -74,12 +76,18 @@ public final class LocalAcceptor implements Acceptor {
           knownReaders.add(upload.reader());
         }
       }
-      return ingest.acceptance().accept(upload);
+      Submitted accepted = ingest.acceptance().accept(upload);
+      // Its client has given up any earlier try, as on a slow machine, so no run should wait for
+      // that.
+      underWay.values().stream()
+          .filter(it -> it.batchId.equals(upload.batch().id()))
+          .forEach(it -> it.ended.complete(null));
+      return accepted;
     } catch (SendAgainException e) {
       // The client has the lines, so its next try will do.
       throw new SendAgainException(ErrorCode.UNAVAILABLE, e.getMessage());
     } finally {
-      if (begunHere == null || !begunHere.complete(null)) {
+      if (begunHere == null || !begunHere.ended.complete(null)) {
         count.accept(0);
       }
     }
@@ -102,7 +110,7 @@ public final class LocalAcceptor implements Acceptor {
 
   @Override
   public void end(UploadContext outlook) {
-    Optional.ofNullable(underWay.get(outlook.upload())).ifPresent(ended -> ended.complete(null));
+    Optional.ofNullable(underWay.get(outlook.upload())).ifPresent(it -> it.ended.complete(null));
   }
 
   /**

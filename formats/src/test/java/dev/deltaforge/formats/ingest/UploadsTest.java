@@ -41,6 +41,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -64,6 +65,24 @@ class UploadsTest extends SiteTest {
     }
 
     assertThat(site.publish()).isEqualTo(Map.of("a", "new", "b", "old"));
+  }
+
+  @Test
+  void aTryThatWasGivenUpIsNoLongerUnderWayOnceItsBatchIsAccepted() {
+    AtomicInteger underWay = new AtomicInteger();
+    var acceptor = new LocalAcceptor(site.ingest, underWay::addAndGet);
+    Submission batch = Submission.fresh();
+    acceptor.begin(batch.id());
+    acceptor.begin("another");
+
+    new UploadReader(site.ingest, acceptor)
+        .submit(
+            batch,
+            List.of(SentFile.alone("file", StreamCompression.UNSTATED)),
+            sent(page("a", "old")),
+            UploadWait.ALONE);
+
+    assertThat(underWay).hasValue(1);
   }
 
   @Test
