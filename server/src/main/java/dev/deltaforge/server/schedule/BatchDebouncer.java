@@ -28,7 +28,7 @@ final class BatchDebouncer {
 
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
-  private static final int MANY_BATCHES = 64;
+  private static final int MANY_BATCHES = 8;
 
   /** Long enough to hear of an upload that has begun in another process. */
   private static final Duration SHORT_PAUSE = Duration.ofMillis(25);

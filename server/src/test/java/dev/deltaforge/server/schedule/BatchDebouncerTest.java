@@ -38,9 +38,9 @@ class BatchDebouncerTest {
 
   @Test
   void theMoreBatchesWaitTheShorterIsThePause() {
-    assertThat(firstDue(0, t -> 64, t -> 0)).isEqualTo(PAUSE);
+    assertThat(firstDue(0, t -> 8, t -> 0)).isEqualTo(PAUSE);
     timeARun();
-    assertThat(firstDue(0, t -> 160, t -> 0)).isEqualTo(2);
+    assertThat(firstDue(0, t -> 20, t -> 0)).isEqualTo(2);
     timeARun();
     assertThat(firstDue(0, t -> 10_000, t -> 0)).isEqualTo(SHORT_PAUSE);
   }

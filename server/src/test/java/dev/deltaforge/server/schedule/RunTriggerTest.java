@@ -162,9 +162,9 @@ class RunTriggerTest {
     trigger.succeeded(Duration.ofSeconds(4), 1);
 
     assertThat(trigger.isDue(EPOCH, () -> 1)).isFalse();
-    assertThat(trigger.isDue(EPOCH.plusMillis(400), () -> 20)).isFalse();
-    assertThat(trigger.isDue(EPOCH.plusMillis(800), () -> 20)).isFalse();
-    assertThat(trigger.isDue(EPOCH.plusMillis(900), () -> 20)).isTrue();
+    assertThat(trigger.isDue(EPOCH.plusMillis(400), () -> 8)).isFalse();
+    assertThat(trigger.isDue(EPOCH.plusMillis(800), () -> 8)).isFalse();
+    assertThat(trigger.isDue(EPOCH.plusMillis(900), () -> 8)).isTrue();
   }
 
   @Test
