@@ -219,7 +219,9 @@ public final class TicksCommand implements Callable<Integer> {
     }
     Readers readers = new Readers(servers, skewed, CONNECTIONS, query).paced(reads);
     readers.during(() -> calmTicks(2));
-    List<Readers.Outcome> outcome = List.of(readers.during(() -> calmTicks(ticks)));
+    // To generate a tick takes all cores of the readers' own process.
+    var ready = Stream.generate(() -> crawlers.nextTick(slots)).limit(ticks).toList();
+    List<Readers.Outcome> outcome = List.of(readers.during(() -> ready.forEach(this::publish)));
     print("reads a second, " + kind, outcome, Readers.Outcome::perSecond);
     print("their p50, ms", outcome, Readers.Outcome::p50Ms);
     print("their p99, ms", outcome, Readers.Outcome::p99Ms);
