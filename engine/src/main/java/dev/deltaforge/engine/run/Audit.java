@@ -45,8 +45,6 @@ final class Audit {
       throw refusal(
           "the last stage was sent deferred writes of %s, but saved %s"
               .formatted(additions.deferred(), additions.copied()));
-    } else if (!additions.unsavedInput().isEmpty()) {
-      throw refusal("the last stage did not save %s".formatted(additions.unsavedInput()));
     }
   }
 

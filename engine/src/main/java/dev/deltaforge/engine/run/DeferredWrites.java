@@ -29,11 +29,10 @@ import java.util.Set;
  *
  * <p>A synced, replicated file costs far more than its bytes, and its task would wait for it. So in
  * a small run a task sends its small files through the shuffle to the last stage, which saves all
- * of a shard's derived state as one file. A file of kept input is saved as it is, under a new name,
- * since rows point to the bodies in it.
+ * of a shard's as one file.
  *
  * <pre>
- * block = 0xFFFF, which no channel has (2), checksum of the rest (4), its path, its segments, the file
+ * block = 0xFFFF, which no channel has (2), checksum of the rest (4), its segments, the file
  * </pre>
  */
 public final class DeferredWrites {
@@ -41,9 +40,6 @@ public final class DeferredWrites {
   private static final int HEADER = MARK.length + Integer.BYTES;
   private static final Codec<List<Addition>> CONTENTS = Codec.of(Addition.class).list();
 
-  private static final Codec<String> PATH = Codec.of(String.class);
-
-  private final Map<String, String> moved = new HashMap<>();
   private final TaskContext context;
   private final BufferedFiles buffered;
   private final List<ShuffleBlock> received;
@@ -68,11 +64,6 @@ public final class DeferredWrites {
     return received.stream().flatMap(block -> save(block, files).stream()).toList();
   }
 
-  /** Returns the new path of each file of kept input that {@link #saveReceived} has saved. */
-  Map<String, String> moved() {
-    return Map.copyOf(moved);
-  }
-
   /** Returns a view of the store's files that buffers small new ones for {@link #send}. */
   FileIO bufferingFiles() {
     return buffered;
@@ -87,7 +78,7 @@ public final class DeferredWrites {
   Set<String> send(int stage, int shard, List<Addition> written) {
     buffered
         .finished()
-        .forEach((path, file) -> context.send(stage, shard, pack(path, file, in(path, written))));
+        .forEach((path, file) -> context.send(stage, shard, pack(file, in(path, written))));
     return Set.copyOf(buffered.finished().keySet());
   }
 
@@ -96,10 +87,9 @@ public final class DeferredWrites {
   }
 
   /** Returns the block for a file that holds those segments. */
-  private static byte[] pack(String path, byte[] file, List<Addition> contents) {
+  private static byte[] pack(byte[] file, List<Addition> contents) {
     RowWriter out = new RowWriter();
     out.writeFixed(0, HEADER);
-    PATH.write(out, path);
     CONTENTS.write(out, contents);
     byte[] block = Arrays.copyOf(out.bytes(), out.length() + file.length);
     System.arraycopy(file, 0, block, out.length(), file.length);
@@ -115,7 +105,7 @@ public final class DeferredWrites {
   }
 
   /** Copies the block's segments into {@code files}, and returns the copies. */
-  private List<Addition> save(ShuffleBlock block, TaskFiles files) {
+  private static List<Addition> save(ShuffleBlock block, TaskFiles files) {
     byte[] bytes = new byte[block.size()];
     block.read(0, bytes, 0, bytes.length);
     if (ByteBuffer.wrap(bytes).getInt(MARK.length) != checksum(bytes)) {
@@ -124,15 +114,7 @@ public final class DeferredWrites {
           "State was damaged between two stages. Nothing was published; run again.");
     }
     RowReader in = new RowReader().reset(bytes, HEADER);
-    String path = PATH.read(in);
     List<Addition> contents = CONTENTS.read(in);
-    if (!Folders.isDerived(path)) {
-      String saved = files.move(bytes, in.position(), bytes.length - in.position());
-      moved.put(path, saved);
-      return contents.stream()
-          .map(it -> new Addition(it.set(), it.segment().inFile(saved)))
-          .toList();
-    }
     try (SegmentReader reader = new SegmentReader(new Unpacked(bytes, in.position()))) {
       return contents.stream()
           .map(it -> new Addition(it.set(), files.copy(it.set(), it.segment(), reader)))
@@ -173,7 +155,7 @@ public final class DeferredWrites {
     public void close() {}
   }
 
-  /** Keeps small new files in memory, and lets all others through to the store. */
+  /** Keeps small new files of derived state in memory, and lets all others through to the store. */
   private static final class BufferedFiles implements FileIO {
 
     private final FileIO store;
@@ -207,7 +189,7 @@ public final class DeferredWrites {
 
     @Override
     public NewFile create(String path) {
-      return TaskFiles.isMovable(path) ? new BufferedFile(path) : store.create(path);
+      return Folders.isDerived(path) ? new BufferedFile(path) : store.create(path);
     }
 
     @Override

@@ -16,8 +16,6 @@ import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.protocol.RunReport.StageReport;
 import dev.deltaforge.protocol.RunReport.StepReport;
-import dev.deltaforge.store.blob.BlobFile;
-import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Segment;
@@ -27,9 +25,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -143,7 +138,6 @@ final class ResultAccumulator {
   State applyTo(State start, Coordinators coordinators) {
     StateEdit edit = new StateEdit(start).addAll(additions.durable());
     coordinators.applyTo(edit);
-    edit.changeBlobs(additions::asMoved);
     return edit.finish();
   }
 
@@ -153,9 +147,7 @@ final class ResultAccumulator {
   }
 
   long filesWritten() {
-    return Stream.concat(
-            written().stream().map(Segment::file),
-            otherBytes().map(it -> additions.pathOf(it.getKey())))
+    return Stream.concat(written().stream().map(Segment::file), otherBytes().map(Map.Entry::getKey))
         .distinct()
         .count();
   }
@@ -208,44 +200,19 @@ final class ResultAccumulator {
     private final List<Addition> durable = new ArrayList<>();
     private final List<Addition> deferred = new ArrayList<>();
     private final List<Addition> copies = new ArrayList<>();
-    private final Set<String> deferredInput = new TreeSet<>();
-    private final Map<String, String> moved = new HashMap<>();
     private final BitSet deferringShards = new BitSet();
 
     void enter(TaskResult result) {
       for (Addition written : TaskResult.writtenBy(result.steps())) {
         if (result.deferred().contains(written.segment().file())) {
           deferred.add(written);
+          deferringShards.set(result.shard());
         } else {
           durable.add(written);
         }
       }
       copies.addAll(result.copies());
       durable.addAll(result.copies());
-      if (!result.deferred().isEmpty()) {
-        deferringShards.set(result.shard());
-      }
-      result.deferred().stream().filter(it -> !Folders.isDerived(it)).forEach(deferredInput::add);
-      moved.putAll(result.moved());
-    }
-
-    /** Returns the deferred files of kept input that the last stage has not saved. */
-    List<String> unsavedInput() {
-      return deferredInput.stream().filter(it -> !moved.containsKey(it)).toList();
-    }
-
-    private String pathOf(String written) {
-      return moved.getOrDefault(written, written);
-    }
-
-    private Map<String, List<BlobFile>> asMoved(Map<String, List<BlobFile>> blobs) {
-      Map<String, List<BlobFile>> after = new TreeMap<>();
-      blobs.forEach((set, files) -> after.put(set, files.stream().map(this::asMoved).toList()));
-      return after;
-    }
-
-    private BlobFile asMoved(BlobFile bodies) {
-      return moved.containsKey(bodies.file()) ? bodies.inFile(moved.get(bodies.file())) : bodies;
     }
 
     /** Returns those that are in the store. */

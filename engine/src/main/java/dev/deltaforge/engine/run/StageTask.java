@@ -159,7 +159,6 @@ record StageTask(
           shuffleWriter.survivingShare(),
           deferred,
           copies,
-          deferredWrites.moved(),
           Dependencies.Report.of(graph),
           reader.bytesRead(),
           cpu,
@@ -261,7 +260,6 @@ record StageTask(
    * @param survivingShare of the rows that its steps sent, those that no other row cancelled
    * @param deferred the files of its steps that were sent to the last stage instead of the store
    * @param copies the segments that it saved for earlier stages
-   * @param moved the new path of each file of kept input among those
    * @param asked what the job's modules have asked of their bundle
    * @param requests null unless the process uses an object store
    */
@@ -273,7 +271,6 @@ record StageTask(
       double survivingShare,
       Set<String> deferred,
       List<Addition> copies,
-      Map<String, String> moved,
       Dependencies.Report asked,
       long bytesRead,
       long cpuNanos,

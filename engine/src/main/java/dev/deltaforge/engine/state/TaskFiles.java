@@ -1,7 +1,6 @@
 package dev.deltaforge.engine.state;
 
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
-import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentFile;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.regex.Pattern;
 
 /**
  * The files of one attempt, under a name that no other attempt has: at most one for kept input and
@@ -25,15 +23,11 @@ import java.util.regex.Pattern;
  * {@link Destination} says so, and the answers of a costly map always do.
  */
 public final class TaskFiles implements AutoCloseable {
-  /** Has no prefix, as the answers of costly maps do, which outlast a run that fails. */
-  private static final Pattern PLAIN_FILE = Pattern.compile(".*/[0-9]+-[0-9a-f]+\\.seg");
-
   private final FileIO files;
   private final Destination destination;
   private final String name;
   private final long segmentBytes;
   private final List<SegmentFile> further = new ArrayList<>();
-  private final List<NewFile> moved = new ArrayList<>();
   private int blobFiles;
   private final Map<Place, SegmentFile> byPlace = new HashMap<>();
 
@@ -71,29 +65,12 @@ public final class TaskFiles implements AutoCloseable {
       byPlace.values().forEach(SegmentFile::endWriting);
     }
     byPlace.values().forEach(SegmentFile::finish);
-    moved.forEach(NewFile::finish);
   }
 
   @Override
   public void close() {
     byPlace.values().forEach(SegmentFile::close);
     further.forEach(SegmentFile::close);
-    moved.forEach(NewFile::close);
-  }
-
-  /** Returns whether only a run's own result will name a file, which can therefore be moved. */
-  public static boolean isMovable(String path) {
-    return Folders.isDerived(path) || PLAIN_FILE.matcher(path).matches();
-  }
-
-  /** Starts to save another task's file of kept input as it is, and returns its new path. */
-  public String move(byte[] bytes, int offset, int length) {
-    String path = destination.inputFolder() + "/" + name + "-" + moved.size() + ".seg";
-    NewFile file = files.create(path);
-    moved.add(file);
-    file.write(bytes, offset, length);
-    file.endWriting();
-    return path;
   }
 
   /** Adds a segment that belongs to {@code set}, and returns the copy. */

@@ -18,7 +18,6 @@ import dev.deltaforge.testkit.JobDriver;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -31,8 +30,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Runs on one shard, whose early stages defer their small writes to the last stage. */
 class DeferredWritesTest {
   private volatile Fate fate = Fate.ARRIVES;
-  private volatile Runnable afterMaps = () -> {};
-  private Store store;
   private JobDriver driver;
 
   private enum Fate {
@@ -56,7 +53,7 @@ class DeferredWritesTest {
 
   @BeforeEach
   void build(@TempDir Path folder) {
-    store = Drivers.newStore(folder, 16);
+    Store store = Drivers.newStore(folder, 16);
     driver =
         new JobDriver(
             new Pages(new AtomicLong()),
@@ -65,8 +62,6 @@ class DeferredWritesTest {
     driver.submit("pages", Pages.range(0, 1000, Change::upsert));
     driver.run(Mode.FULL);
     driver.submit("pages", Pages.range(0, 20, page -> Change.upsert(page.relinked())));
-    // This body goes to a blob, which shares the file of kept input.
-    driver.submit("pages", List.of(Change.upsert(new Pages.Page(20, 5, 10, "x".repeat(3000)))));
   }
 
   @AfterEach
@@ -82,28 +77,6 @@ class DeferredWritesTest {
 
     assertThat(report.mode()).isEqualTo(Mode.INCREMENTAL);
     assertThat(report.files()).isEqualTo(2);
-  }
-
-  @Test
-  void theMapsWaitForNoFile() {
-    List<Boolean> findsFiles = new CopyOnWriteArrayList<>();
-    afterMaps = () -> findsFiles.add(filesOf(2) > 0);
-
-    driver.run(Mode.INCREMENTAL);
-
-    assertThat(findsFiles).containsOnly(false);
-    assertThat(filesOf(2)).isEqualTo(2);
-    assertThat(store.state(2).blobs()).isNotEmpty();
-    assertThat(driver.engine().verify(driver.job(), 2).ok()).isTrue();
-  }
-
-  private long filesOf(long version) {
-    return Stream.of("input", "state")
-        .flatMap(top -> store.storage().list(top).stream().map(draft -> top + "/" + draft))
-        .filter(draft -> draft.contains("/" + version + "-"))
-        .flatMap(draft -> store.storage().list(draft).stream())
-        .filter(file -> file.endsWith(".seg"))
-        .count();
   }
 
   @ParameterizedTest
@@ -124,10 +97,6 @@ class DeferredWritesTest {
         context.inbox().stream()
             .flatMap(block -> DeferredWrites.isFile(block) ? fate.of(block) : Stream.of(block))
             .toList();
-    R result = task.run(new InterceptingRunner.Context(context, inbox, true));
-    if (task.mapsRecords()) {
-      afterMaps.run();
-    }
-    return result;
+    return task.run(new InterceptingRunner.Context(context, inbox, true));
   }
 }
