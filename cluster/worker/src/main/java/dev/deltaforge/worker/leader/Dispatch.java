@@ -62,6 +62,13 @@ final class Dispatch {
     return Routes.over(hosts, groups, shard, worker, partner);
   }
 
+  /**
+   * Has pieces come from elsewhere if they can, as a worker that is being overtaken may be frozen.
+   */
+  void doubt(Connection worker) {
+    ranks.put(worker, Math.min(1, rank(worker)));
+  }
+
   void add(Try attempt, boolean isRetry) {
     workflow.use(attempt.worker);
     attempt.worker.standing().began(workflow.id, attempt.number);

@@ -296,6 +296,7 @@ final class StageRun<R extends Serializable> {
     boolean isHedge = !pendingTask.tries.isEmpty();
     workflow.count(new TaskCounts(0, isRetry && !isHedge ? 1 : 0, isHedge ? 1 : 0, 0));
     tries.put(number, attempt);
+    pendingTask.tries.forEach(slow -> dispatch.doubt(slow.worker));
     pendingTask.tries.add(attempt);
     dispatch.add(attempt, isRetry);
     isUrgent |= attempt.repair != null;
