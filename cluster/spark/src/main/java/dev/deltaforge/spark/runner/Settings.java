@@ -132,8 +132,11 @@ final class Settings {
 
   /** Returns whether a large run on so many workers shuffles over the plug-in's grid. */
   static boolean usesGrid(SparkConf conf, int workers) {
-    return conf.getBoolean(SHUFFLE_PLUGIN, false)
-        && workers > Integer.parseInt(conf.get("spark.deltaforge.shuffle.gridAbove"));
+    return conf.getBoolean(SHUFFLE_PLUGIN, false) && workers > gridAbove(conf);
+  }
+
+  private static int gridAbove(SparkConf conf) {
+    return Integer.parseInt(conf.get("spark.deltaforge.shuffle.gridAbove"));
   }
 
   /** On the grid, a task fetches from few peers without a hop of the runner's. */
@@ -146,7 +149,11 @@ final class Settings {
 
   static SmallRuns smallRuns(SparkConf conf) {
     return new SmallRuns(
-        WorkerPlugin.recordBudget(conf), fixedWorkers(conf), smallRunBytes(conf), faults(conf));
+        WorkerPlugin.recordBudget(conf),
+        fixedWorkers(conf),
+        smallRunBytes(conf),
+        gridAbove(conf),
+        faults(conf));
   }
 
   static OptionalInt fixedWorkers(SparkConf conf) {

@@ -192,7 +192,7 @@ public final class ClusterRunner implements Runner {
             settings.recordBudget(),
             settings.faults(),
             store.storage().route());
-    Crew crew = pool.crewOf(now.pairs(), placement::listed, shards);
+    Crew crew = pool.crewOf(now.pairs(), placement::listed, shards, settings.gridAbove());
     var workflow = new WorkerWorkflow(crew, work, shards, Integer.MAX_VALUE, pool.deaths());
     synchronized (workflows) {
       workflows.add(workflow);

@@ -16,6 +16,11 @@ public interface Crew extends AutoCloseable {
   /** Returns who might run a shard if neither of its pair can, the best first. */
   Stream<Connection> others(int shard);
 
+  /** Returns the most workers that send to each other directly. */
+  default int gridAbove() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Returns how long to wait for blocks that only silent workers hold, before starting again. */
   default Duration patience() {
     return Duration.ZERO;

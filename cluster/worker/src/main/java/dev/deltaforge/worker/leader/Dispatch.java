@@ -20,8 +20,8 @@ import java.util.stream.IntStream;
  * where it will be read, an order to pass it on. For the workflow's thread.
  */
 final class Dispatch {
-  /** Among more workers, pieces go over a grid. */
-  private static final int MOST_DIRECT_PEERS = WorkerSource.FEWEST;
+  /** More orders take too long to encode in turn. */
+  private static final int MOST_IN_TURN = 32;
 
   private record Sender(int attempt, BitSet reached, WorkerWorkflow.Winner winner) {}
 
@@ -55,7 +55,7 @@ final class Dispatch {
               .map(it -> it.orElse(worker))
               .toList();
       hosts.forEach(workflow::use);
-      boolean isWide = new HashSet<>(hosts).size() > MOST_DIRECT_PEERS;
+      boolean isWide = new HashSet<>(hosts).size() > workflow.crew.gridAbove();
       groups = isWide ? (int) Math.ceil(Math.sqrt(hosts.size())) : hosts.size();
     }
     Optional.ofNullable(partner).ifPresent(workflow::use);
@@ -89,15 +89,12 @@ final class Dispatch {
     queue.add(isOwn && !workflow.isAlone() ? 0 : queue.size(), order);
   }
 
-  /** Hundreds of orders take too long to encode in turn. */
   void send() {
     Messages.Work work = workflow.workFor(stage);
     deliveries.forEach(
         (holder, list) ->
             holder.link().send(new Messages.Forward(workflow.id, stage.number(), list)));
-    (orders.size() > MOST_DIRECT_PEERS
-            ? orders.entrySet().parallelStream()
-            : orders.entrySet().stream())
+    (orders.size() > MOST_IN_TURN ? orders.entrySet().parallelStream() : orders.entrySet().stream())
         .forEach(
             it ->
                 it.getKey()

@@ -92,9 +92,14 @@ public final class WorkerPool implements AutoCloseable {
     }
   }
 
-  Crew crewOf(Pairs pairs, Supplier<List<Member>> listed, int shards) {
+  Crew crewOf(Pairs pairs, Supplier<List<Member>> listed, int shards, int gridAbove) {
     Duration patience = System.nanoTime() - patientUntilNanos < 0 ? LONG_PATIENCE : PATIENCE;
     return new Crew() {
+      @Override
+      public int gridAbove() {
+        return gridAbove;
+      }
+
       @Override
       public Duration patience() {
         return patience;

@@ -309,18 +309,18 @@ class WorkerWorkflowTest {
 
   @Test
   void manyWorkersSendOverAGridThatOutlastsALoss() throws IOException {
-    growTo(50);
+    growTo(14);
     try (Workflow workflow = open()) {
       long sent = run(workflow, 1, run(workflow, 0, 0));
       awaitPushes();
       assertThat(((WorkerWorkflow) workflow).winners.values())
-          .allMatch(it -> it.routes().places().size() == 8);
+          .allMatch(it -> it.routes().places().size() == 4);
 
-      machines.get(17).restart();
+      machines.get(5).restart();
       sent = run(workflow, 2, sent);
       awaitPushes();
-      // Not one whose relay is 17: to lose both places of a piece starts the run again.
-      machines.get(41).freeze(true);
+      // Not one whose relay is 5: to lose both places of a piece starts the run again.
+      machines.get(11).freeze(true);
 
       run(workflow, 4, run(workflow, 3, sent));
     }
@@ -393,7 +393,7 @@ class WorkerWorkflowTest {
     awaitWorkers();
     Pairs pairs = new Pairs(members.stream().map(Member::address).toList());
     return new WorkerWorkflow(
-        pool.crewOf(pairs, () -> members, shards), WORK, shards, shards, pool.deaths());
+        pool.crewOf(pairs, () -> members, shards, 8), WORK, shards, shards, pool.deaths());
   }
 
   /**
