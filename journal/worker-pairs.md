@@ -21,7 +21,7 @@ The [worker of a lone server](one-worker.md) lives in each ingest process, where
 | How do costly maps stay single? | A permit that lapses 5 s after it was asked for (`calls.pml`), and a worker drops a leader of an earlier term | The term alone: it does not reach a worker that the new leader cannot reach |
 | What goes to Spark? | Work with more shards than the pairs have | A new call in the engine. The number is subtler, but nothing above the runner changed |
 
-Gone with that: the standby application and its rehearsals, Spark's preferred workers with their standby replicas, the rating of slow hosts, the shuffle through the driver, and the backoff of idle heartbeats.
+Gone with that: the standby application with its rehearsals and its seats on Spark's workers, Spark's preferred workers with their standby replicas, the rating of slow hosts, the shuffle through the driver, and the backoff of idle heartbeats.
 Inline relays and broadcasts stay. The first serve large incremental runs, and the second keep a frozen peer from stalling a build.
 
 ## What went wrong on the way

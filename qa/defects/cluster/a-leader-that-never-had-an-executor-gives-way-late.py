@@ -10,7 +10,9 @@ import re
 LIMIT, PATIENCE = 60, 240
 JOB = build("Pages", """record Page(String url, String html) {}
   public void define(Pipeline p) { p.output("bodies", p.input(Input.of("crawl", Page.class, "url")), "url"); }""")
-STORE, SERVERS = up("--workers", "3", "--every", "now", "--partitions", "4")
+# Every run is made of Spark's jobs, and each leader starts its application at once.
+ON_SPARK = "--set", "spark.deltaforge.workers=executors", "--set", "spark.deltaforge.preferredWorkers.runBytes=1"
+STORE, SERVERS = up("--workers", "3", "--every", "now", "--partitions", "4", *ON_SPARK)
 
 
 def publish(name, servers):

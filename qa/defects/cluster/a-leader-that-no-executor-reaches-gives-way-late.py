@@ -8,7 +8,9 @@ from network_lib import call, daemons, nft, up
 import re
 
 LIMIT, PATIENCE = 60, 240
-STORE, SERVERS = up("--workers", "3", "--every", "now", "--partitions", "4")
+# Every run is made of Spark's jobs, and each leader starts its application at once.
+ON_SPARK = "--set", "spark.deltaforge.workers=executors", "--set", "spark.deltaforge.preferredWorkers.runBytes=1"
+STORE, SERVERS = up("--workers", "3", "--every", "now", "--partitions", "4", *ON_SPARK)
 
 
 def publish(name, servers):

@@ -78,7 +78,10 @@ final class Registration {
         endOtherApplications(master, state);
       }
       runner.clusterHas(
-          Arrays.stream(state.workers()).filter(WorkerInfo::isAlive).mapToInt(this::coresOn).sum());
+          Arrays.stream(state.workers())
+              .filter(WorkerInfo::isAlive)
+              .mapToInt(WorkerInfo::cores)
+              .sum());
     } catch (Exception e) {
       LOG.debug("The Spark master at {} does not answer", url, e);
     }
@@ -105,16 +108,6 @@ final class Registration {
       master.send(new UnregisterApplication(id));
     }
     hasLed = true;
-  }
-
-  private int coresOn(WorkerInfo worker) {
-    return hasOneExecutorPerWorker()
-        ? spark.conf().getInt("spark.executor.cores", worker.cores())
-        : worker.cores();
-  }
-
-  private boolean hasOneExecutorPerWorker() {
-    return spark.conf().getBoolean("spark.deltaforge.oneExecutorPerWorker", false);
   }
 
   private boolean displaces(ApplicationInfo other) {

@@ -11,7 +11,6 @@ import dev.deltaforge.launcher.process.JavaCommand;
 import dev.deltaforge.launcher.process.Probe;
 import dev.deltaforge.launcher.process.Processes;
 import dev.deltaforge.launcher.settings.HadoopSettings;
-import dev.deltaforge.launcher.settings.Seats;
 import dev.deltaforge.launcher.settings.SparkSettings;
 import java.io.File;
 import java.io.IOException;
@@ -58,8 +57,8 @@ final class SparkWorker extends Program {
         .environment("DELTAFORGE_FILES_DIR", scratch)
         .environment("DELTAFORGE_CACHE_DIR", scratch.resolve("cache"))
         .environment(SparkSettings.EXECUTOR_PORT, daemon.port("executor"))
-        // Seats limit the number of executors, so memory need not.
-        .arguments("--cores", new Seats(cluster.description()).coresOnOffer(), "--memory", "1t")
+        // Cores limit the number of executors, so memory need not.
+        .arguments("--cores", cluster.description().workerCores(), "--memory", "1t")
         .arguments("--work-dir", scratch.resolve("executors"), cluster.topology().sparkUrl());
   }
 

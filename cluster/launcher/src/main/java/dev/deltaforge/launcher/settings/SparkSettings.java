@@ -7,7 +7,6 @@ import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.process.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Optional;
 
 /** Writes {@code spark-defaults.conf}. */
 public final class SparkSettings {
@@ -20,6 +19,7 @@ public final class SparkSettings {
   public static final String CLASS_ARCHIVE = "executor.jsa";
 
   private static final int EXECUTOR_GIB_A_CORE = 2;
+  private static final int EXECUTOR_PORTS = 4;
   private static final int MOST_MACHINES_OF_A_TRIAL = 5;
 
   private SparkSettings() {}
@@ -32,9 +32,19 @@ public final class SparkSettings {
         > MOST_MACHINES_OF_A_TRIAL;
   }
 
+  /** Returns false if a worker has more executors than ports for them. They then take free ones. */
+  public static boolean haveFixedPorts(Description description) {
+    return description.workerCores() < (EXECUTOR_PORTS + 1L) * executorCores(description);
+  }
+
+  private static int executorCores(Description description) {
+    String given = description.settings().getOrDefault("spark.executor.cores", "").strip();
+    // Spark refuses any other value, and says why.
+    return given.matches("[1-9]\\d{0,8}") ? Integer.parseInt(given) : description.workerCores();
+  }
+
   public static void writeForDaemon(ClusterFolder cluster, Path conf) throws IOException {
     SettingsFile.defaults("spark-daemon")
-        .setAll(new Seats(cluster.description()).offer(conf))
         .set("spark.authenticate.secret", cluster.secret().password("spark"))
         .set("spark.deploy.zookeeper.url", cluster.topology().zooKeepers())
         .described(cluster, "spark")
@@ -43,21 +53,19 @@ public final class SparkSettings {
 
   public static void writeForServer(ClusterFolder cluster, Path conf, Daemon server)
       throws IOException {
-    writeForDriver(cluster, conf, server.host(), server.port("driver"), Optional.of(server));
+    writeForDriver(cluster, conf, server.host(), server.port("driver"));
   }
 
   public static void writeForOperator(ClusterFolder cluster, Path conf, String host)
       throws IOException {
-    writeForDriver(cluster, conf, host, cluster.topology().operatorPort(), Optional.empty());
+    writeForDriver(cluster, conf, host, cluster.topology().operatorPort());
   }
 
   /** For a driver that listens on {@code port} and the next. It passes these on to executors. */
-  private static void writeForDriver(
-      ClusterFolder cluster, Path conf, String host, int port, Optional<Daemon> server)
+  private static void writeForDriver(ClusterFolder cluster, Path conf, String host, int port)
       throws IOException {
     Description description = cluster.description();
-    Seats seats = new Seats(description);
-    int cores = seats.executorCores();
+    int cores = executorCores(description);
     String executorOptions =
         String.join(
             " ",
@@ -69,14 +77,13 @@ public final class SparkSettings {
             archivesClasses(cluster) ? "-XX:SharedArchiveFile=../../../" + CLASS_ARCHIVE : "",
             description.jvm().getOrDefault("executor", ""));
     SettingsFile.defaults("spark-driver")
-        .setAll(seats.request(server))
         .set("spark.authenticate.secret", cluster.secret().password("spark"))
         .set("spark.driver.host", host)
         .set("spark.driver.port", port)
         .set("spark.driver.blockManager.port", port + 1)
         .set(
             "spark.blockManager.port",
-            seats.haveFixedPorts() ? "${env:" + EXECUTOR_PORT + "}" : "0")
+            haveFixedPorts(description) ? "${env:" + EXECUTOR_PORT + "}" : "0")
         .set("spark.executor.memory", EXECUTOR_GIB_A_CORE * cores + "g")
         .set("spark.executor.extraJavaOptions", executorOptions.strip())
         .described(cluster, "spark")

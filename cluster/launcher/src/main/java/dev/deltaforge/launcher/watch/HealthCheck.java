@@ -12,7 +12,7 @@ import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.description.Topology;
 import dev.deltaforge.launcher.process.Probe;
 import dev.deltaforge.launcher.process.Processes;
-import dev.deltaforge.launcher.settings.Seats;
+import dev.deltaforge.launcher.settings.SparkSettings;
 import dev.deltaforge.launcher.watch.ClusterStatus.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -234,7 +234,7 @@ final class HealthCheck {
         "running",
         worker.host(),
         topology.zoneByHost().get(worker.host()),
-        new Seats(cluster.description()).haveFixedPorts()
+        SparkSettings.haveFixedPorts(cluster.description())
             ? Map.of("executor", worker.port("executor"))
             : Map.of(),
         cluster.folderOf(worker).toString(),
