@@ -19,6 +19,7 @@ import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
+import dev.deltaforge.zset.io.FileIO;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,15 @@ public final class InputStore {
     /** What new bodies of current records are compressed with, or null. */
     private final BlobDictionary dictionary;
 
-    Config(Schemas schemas, Map<String, List<BlobFile>> blobsBySet, BlobDictionary dictionary) {
+    /** Whether this run has found the dictionary sound in the store, so that a copy will do. */
+    private final boolean isChecked;
+
+    Config(
+        Schemas schemas,
+        Map<String, List<BlobFile>> blobsBySet,
+        BlobDictionary dictionary,
+        boolean isChecked) {
+      this.isChecked = isChecked;
       this.schemas = schemas;
       this.blobsBySet = blobsBySet;
       this.dictionary = dictionary;
@@ -83,6 +92,13 @@ public final class InputStore {
       return row -> bodies.isDamaged(row.row(), row.length());
     }
 
+    private BlobDictionary.DictionaryCodec codecForNewBodies(FileIO files) {
+      if (dictionary == null) {
+        return null;
+      }
+      return isChecked ? dictionary.load(files) : dictionary.loadOriginal(files);
+    }
+
     BlobReader bodiesOf(InputLayout input, String set, SegmentReader reader) {
       return new BlobReader(
           reader,
@@ -105,10 +121,7 @@ public final class InputStore {
             context.changes(set),
             context.files(),
             InputChange.of(context).blobs,
-            () ->
-                config.dictionary == null
-                    ? null
-                    : config.dictionary.loadOriginal(context.reader().files()));
+            () -> config.codecForNewBodies(context.reader().files()));
     thresholds = context.thresholds().blobs();
   }
 

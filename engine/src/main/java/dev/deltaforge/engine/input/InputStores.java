@@ -60,7 +60,7 @@ public final class InputStores {
 
   /** Returns what suffices for a task that reads only pending records. */
   public InputStore.Config configForPending() {
-    return new InputStore.Config(schemas, Map.of(), null);
+    return new InputStore.Config(schemas, Map.of(), null, false);
   }
 
   /**
@@ -123,8 +123,10 @@ public final class InputStores {
         }
       }
     }
+    // Or every task would read the one original, from the few machines that hold it.
+    boolean isChecked = dictionary != null && isSound(dictionary);
     return byShard.stream()
-        .map(blobs -> new InputStore.Config(schemas, blobs, dictionary))
+        .map(blobs -> new InputStore.Config(schemas, blobs, dictionary, isChecked))
         .toList();
   }
 

@@ -87,11 +87,17 @@ public final class Dependencies {
     }
 
     private static int[] union(int[] known, int[] more) {
-      int[] fresh =
-          Arrays.stream(more).filter(key -> Arrays.binarySearch(known, key) < 0).toArray();
-      return fresh.length == 0
+      // Every task of a run reports about the same keys, so one pass mostly settles it.
+      int found = 0;
+      for (int i = 0; i < known.length && found < more.length; i++) {
+        found += known[i] == more[found] ? 1 : 0;
+      }
+      return found == more.length
           ? known
-          : IntStream.concat(Arrays.stream(known), Arrays.stream(fresh)).sorted().toArray();
+          : IntStream.concat(Arrays.stream(known), Arrays.stream(more))
+              .distinct()
+              .sorted()
+              .toArray();
     }
   }
 

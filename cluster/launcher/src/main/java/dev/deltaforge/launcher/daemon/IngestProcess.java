@@ -41,6 +41,18 @@ final class IngestProcess extends Program {
           + " -XX:Tier4CompileThreshold=150000 -XX:Tier4BackEdgeThreshold=200000"
           + " -XX:MaxInlineLevel=8 -XX:InlineSmallCode=1000 -XX:FreqInlineSize=150";
 
+  /**
+   * As in an executor, this code runs too briefly to repay the optimizing compiler, which takes the
+   * core from a task for up to a second at a time.
+   */
+  private static final String UNOPTIMIZED =
+      """
+      [{match: ["org/apache/hadoop/*.*", "dev/deltaforge/worker/*.*", "java/io/Object*.*",
+                "java/lang/invoke/*.*", "java/lang/reflect/*.*", "jdk/internal/reflect/*.*",
+                "jdk/internal/org/*.*", "jdk/internal/loader/*.*"],
+        c2: {Exclude: true}}]
+      """;
+
   /** Most of its code runs once for an upload, and would be interpreted for the first 200. */
   private static final String EARLY_COMPILATION =
       "-XX:Tier0InvokeNotifyFreqLog=3 -XX:Tier3InvocationThreshold=8"
@@ -59,6 +71,8 @@ final class IngestProcess extends Program {
     Path conf = cluster.conf(daemon);
     HadoopSettings.writeForExecutor(cluster, conf);
     DiskFiles.write(conf.resolve(STARTED), toStart());
+    Path directives = conf.resolve("compiler.json");
+    DiskFiles.write(directives, UNOPTIMIZED);
     int cores = cluster.description().workerCores();
     // Its machine's executors leave the files of a full run there.
     Daemon executors =
@@ -72,6 +86,8 @@ final class IngestProcess extends Program {
             .tuned("-Xmx%sg -XX:ActiveProcessorCount=%s".formatted(cores, cores))
             .tuned(FEW_COMPILATIONS)
             .tuned(EARLY_COMPILATION)
+            .tuned("-XX:+UnlockDiagnosticVMOptions")
+            .options(List.of("-XX:CompilerDirectivesFile=" + directives))
             .environment("HADOOP_CONF_DIR", conf)
             .environment("DELTAFORGE_FILES_DIR", cluster.scratch(daemon))
             .arguments("dev.deltaforge.cli.Main", "ingest", cluster.topology().storeUrl())

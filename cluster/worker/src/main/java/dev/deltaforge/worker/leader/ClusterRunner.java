@@ -41,6 +41,9 @@ public final class ClusterRunner implements Runner {
   /** To leave the pairs must multiply the cores by this, to make up for cold caches. */
   private static final double LEAST_GAIN = 1.5;
 
+  /** To ask where a smaller upload lies takes longer than to read it from afar. */
+  private static final long LEAST_BYTES_TO_LOCATE = 1 << 20;
+
   private final WorkerPool pool;
   private final Placement placement;
   private final Store store;
@@ -145,9 +148,12 @@ public final class ClusterRunner implements Runner {
     if (shards > pairs.shards()) {
       return large().readers(positions, shards);
     }
+    long bytes = positions.stream().mapToLong(FilePosition::bytes).sum();
     return ReadLocality.choose(
         positions,
-        store.storage().holders(positions),
+        bytes < LEAST_BYTES_TO_LOCATE * positions.size()
+            ? Collections.nCopies(positions.size(), Set.of())
+            : store.storage().holders(positions),
         IntStream.range(0, shards).mapToObj(it -> List.of(hostOf(pairs, it, shards))).toList());
   }
 

@@ -25,6 +25,11 @@ final class Dispatch {
 
   private record Sender(int attempt, BitSet reached, WorkerWorkflow.Winner winner) {}
 
+  /**
+   * For each worker, the senders whose pieces for a shard it holds, and those it should pass on.
+   */
+  private record Whereabouts(Map<Connection, BitSet> held, Map<Connection, BitSet> toPassOn) {}
+
   private final WorkerWorkflow workflow;
   private final Stage<?> stage;
   private final IntFunction<Optional<Connection>> hostOf;
@@ -32,6 +37,11 @@ final class Dispatch {
   private final Map<Connection, List<Messages.Delivery>> deliveries = new LinkedHashMap<>();
 
   private final Map<Connection, Integer> ranks = new HashMap<>();
+
+  private final Map<List<Integer>, Whereabouts> whereaboutsByGroup = new HashMap<>();
+
+  /** One sender's routes for each number of groups that any has. */
+  private final Map<Integer, Routes<Connection>> groupings = new HashMap<>();
 
   // Most rounds start nothing, so these are made on demand.
   private List<Connection> hosts;
@@ -106,32 +116,53 @@ final class Dispatch {
   private BitSet gatherInbox(Try attempt) {
     int shard = attempt.task.shard();
     BitSet all = new BitSet();
-    Map<Connection, BitSet> byHolder = new HashMap<>();
     for (Sender sender : senders()) {
-      if (!sender.reached.get(shard)) {
-        continue;
-      }
-      all.set(sender.attempt);
-      Connection maker = sender.winner.maker();
-      Connection place = sender.winner.routes().placeOf(shard);
-      if (maker == attempt.worker || place == attempt.worker) {
-        continue;
-      }
-
-      Connection holder = rank(place) >= rank(maker) ? place : maker;
-      if (rank(holder) == 0) {
-        attempt.repairIn(workflow, stage).add(sender.attempt);
-      } else {
-        byHolder.computeIfAbsent(holder, first -> new BitSet()).set(sender.attempt);
+      if (sender.reached.get(shard)) {
+        all.set(sender.attempt);
       }
     }
 
-    byHolder.forEach(
-        (holder, held) ->
+    Whereabouts pieces = whereabouts(shard);
+    BitSet elsewhere = (BitSet) all.clone();
+    Optional.ofNullable(pieces.held.get(attempt.worker)).ifPresent(elsewhere::andNot);
+    pieces.toPassOn.forEach(
+        (holder, its) -> {
+          if (its.intersects(elsewhere)) {
+            BitSet due = (BitSet) its.clone();
+            due.and(elsewhere);
+            elsewhere.andNot(due);
             deliveries
                 .computeIfAbsent(holder, first -> new ArrayList<>())
-                .add(new Messages.Delivery(shard, held, attempt.worker.address())));
+                .add(new Messages.Delivery(shard, due, attempt.worker.address()));
+          }
+        });
+    elsewhere.stream().forEach(sender -> attempt.repairIn(workflow, stage).add(sender));
     return all;
+  }
+
+  /** Is the same for all shards of a group, so a stage on the grid works it out √n times. */
+  private Whereabouts whereabouts(int shard) {
+    List<Integer> group = groupings.values().stream().map(it -> it.groupOf(shard)).toList();
+    return whereaboutsByGroup.computeIfAbsent(
+        group,
+        first -> {
+          var pieces = new Whereabouts(new HashMap<>(), new HashMap<>());
+          for (Sender sender : senders) {
+            Connection maker = sender.winner.maker();
+            Connection place = sender.winner.routes().placeOf(shard);
+            note(pieces.held, maker, sender);
+            note(pieces.held, place, sender);
+            Connection holder = rank(place) >= rank(maker) ? place : maker;
+            if (rank(holder) > 0) {
+              note(pieces.toPassOn, holder, sender);
+            }
+          }
+          return pieces;
+        });
+  }
+
+  private static void note(Map<Connection, BitSet> byWorker, Connection worker, Sender sender) {
+    byWorker.computeIfAbsent(worker, first -> new BitSet()).set(sender.attempt);
   }
 
   /** One that is unfit may be frozen, which would take a second to show. Takes null too. */
@@ -148,6 +179,7 @@ final class Dispatch {
           (attempt, winner) ->
               Optional.ofNullable(winner.done().reached().get(stage.number()))
                   .ifPresent(reached -> senders.add(new Sender(attempt, reached, winner))));
+      senders.forEach(it -> groupings.put(it.winner.routes().places().size(), it.winner.routes()));
     }
     return senders;
   }

@@ -41,7 +41,11 @@ public record Routes<T>(List<T> places, int shards) implements Serializable {
   }
 
   public T placeOf(int shard) {
-    return places.get(shard * places.size() / shards);
+    return places.get(groupOf(shard));
+  }
+
+  public int groupOf(int shard) {
+    return shard * places.size() / shards;
   }
 
   public <U> Routes<U> map(Function<T, U> name) {

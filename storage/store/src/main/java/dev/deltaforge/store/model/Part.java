@@ -117,8 +117,8 @@ public record Part(
   /** Returns a position near most of its bytes. */
   public FilePosition position() {
     return original == null
-        ? new FilePosition(bodies.file(), bodies.rootOffset())
-        : new FilePosition(original.file(), original.start());
+        ? new FilePosition(bodies.file(), bodies.rootOffset(), index.bytes() + bodies.bytes())
+        : new FilePosition(original.file(), original.start(), original.size());
   }
 
   /** Returns whether its bodies are uncompressed, so that any one of them is cheap to read. */
