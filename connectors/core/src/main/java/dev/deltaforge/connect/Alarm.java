@@ -8,13 +8,6 @@ import java.util.concurrent.TimeUnit;
 final class Alarm {
   private final Semaphore rings = new Semaphore(0);
 
-  /** Such a thread is never interrupted, since that would close files that readers share. */
-  static void startThread(String name, Runnable work) {
-    Thread thread = new Thread(work, name);
-    thread.setDaemon(true);
-    thread.start();
-  }
-
   void ring() {
     rings.release();
   }

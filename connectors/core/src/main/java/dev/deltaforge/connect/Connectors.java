@@ -8,6 +8,7 @@ import dev.deltaforge.protocol.ConsumerLimit;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.metadata.Revisions;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs a store's connectors in this process: when asked, or all the time once it {@linkplain
  * #supervise supervises} them. Each has a thread of its own, so none waits for another, and no run
- * waits for any. Thread-safe.
+ * waits for any. Those threads are never interrupted, since that would close files that readers
+ * share. Thread-safe.
  */
 public final class Connectors implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connectors.class);
@@ -70,7 +72,7 @@ public final class Connectors implements AutoCloseable {
 
   /** Keeps all connectors going, also those that any process adds later, until this is closed. */
   public void supervise() {
-    Alarm.startThread("connectors", this::followRegistry);
+    Daemons.start("connectors", this::followRegistry);
   }
 
   /** Has the connectors look for work now, as after a new version. Never waits. */

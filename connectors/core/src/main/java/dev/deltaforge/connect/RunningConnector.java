@@ -3,6 +3,7 @@ package dev.deltaforge.connect;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.store.io.Daemons;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -69,7 +70,7 @@ final class RunningConnector {
 
   void keepGoing() {
     if (!hasThread.getAndSet(true)) {
-      Alarm.startThread(spec.kind() + "-" + spec.name(), this::loop);
+      Daemons.start(spec.kind() + "-" + spec.name(), this::loop);
     }
   }
 

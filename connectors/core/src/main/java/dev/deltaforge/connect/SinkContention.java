@@ -1,6 +1,7 @@
 package dev.deltaforge.connect;
 
 import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.store.io.Daemons;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,7 +57,7 @@ final class SinkContention {
   private void withHeartbeats(Runnable work) {
     var isOver = new AtomicBoolean();
     var alarm = new Alarm();
-    Alarm.startThread(
+    Daemons.start(
         "heartbeat-" + spec.name(),
         () -> {
           for (alarm.await(BETWEEN_HEARTBEATS); !isOver.get(); alarm.await(BETWEEN_HEARTBEATS)) {

@@ -1,5 +1,7 @@
 package dev.deltaforge.delta;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.api.codec.Shape.Scalar;
 import dev.deltaforge.connect.lake.LakeColumn;
 import dev.deltaforge.connect.lake.LakeColumn.Kind;
@@ -71,7 +73,7 @@ final class DeltaColumns {
     DataType type = types.get(column);
     Scalar scalar = scalarOf(type);
     boolean hasNoZone = type instanceof TimestampNTZType;
-    DeltaProvider.require(
+    require(
         scalar != Scalar.BYTES && (scalar != Scalar.INSTANT || hasNoZone || text.endsWith("Z")),
         "The partition value '%s' is binary, or a timestamp in its writer's time zone, and is not read. Leave that field out of the input."
             .formatted(text));
@@ -97,7 +99,7 @@ final class DeltaColumns {
 
   private LakeColumn columnOf(String name, String physical, DataType type, int parent) {
     int id = naming.addHashed(parent, physical);
-    DeltaProvider.require(
+    require(
         physicalNames.put(id, physical) == null,
         "The column '%s' cannot be told from another one.".formatted(name));
     types.put(id, type);

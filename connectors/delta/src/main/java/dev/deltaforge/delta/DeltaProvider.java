@@ -1,12 +1,12 @@
 package dev.deltaforge.delta;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.connect.lake.LakeBatch;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.Source;
 import dev.deltaforge.connect.source.SourceProvider;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import java.io.IOException;
 
@@ -41,11 +41,5 @@ public final class DeltaProvider implements SourceProvider {
         files.close();
       }
     };
-  }
-
-  static void require(boolean holds, String message) {
-    if (!holds) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, message);
-    }
   }
 }

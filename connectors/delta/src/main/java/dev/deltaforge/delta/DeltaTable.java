@@ -1,5 +1,7 @@
 package dev.deltaforge.delta;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.connect.lake.LakeColumn;
@@ -58,12 +60,12 @@ final class DeltaTable implements LakeTable {
           e);
     }
     for (String feature : newest.getProtocol().getReaderFeatures()) {
-      DeltaProvider.require(
+      require(
           !feature.startsWith("typeWidening") && !feature.startsWith("catalog"),
           "The table has the feature %s, which is not read. Drop that feature.".formatted(feature));
     }
     String mapping = newest.getTableProperties().getOrDefault("delta.columnMapping.mode", "none");
-    DeltaProvider.require(
+    require(
         !mapping.equalsIgnoreCase("id"),
         "The table's delta.columnMapping.mode is id, and only none and name are read.");
     columns = new DeltaColumns(newest.getSchema(), mapping.equalsIgnoreCase("name"));

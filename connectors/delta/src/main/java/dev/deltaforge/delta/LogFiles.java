@@ -1,5 +1,7 @@
 package dev.deltaforge.delta;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.formats.source.TableFile;
 import dev.deltaforge.store.io.Storage;
 import io.delta.kernel.defaults.engine.fileio.FileIO;
@@ -131,7 +133,7 @@ final class LogFiles implements FileIO, AutoCloseable {
   }
 
   private static String inTable(String path) {
-    DeltaProvider.require(
+    require(
         path.startsWith(ROOT + "/"),
         "The table names the file %s by an absolute path, as a shallow clone does, and such files are not read. Follow a deep copy."
             .formatted(path));

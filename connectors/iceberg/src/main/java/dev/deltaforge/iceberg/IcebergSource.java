@@ -1,5 +1,7 @@
 package dev.deltaforge.iceberg;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.connect.lake.LakeBatch;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.Source;
@@ -57,7 +59,7 @@ record IcebergSource(Settings settings, String table, RestWarehouse catalog) imp
         String.join("/", settings.location(), settings.namespace().replace('.', '/'), table);
     try (var folder = new TableFolder(location)) {
       List<String> names = folder.storage().confirm(() -> folder.storage().list("metadata"));
-      Settings.require(
+      require(
           names.stream().noneMatch(OF_A_CATALOG.asMatchPredicate()),
           "The table at %s belongs to a catalog, which alone knows what was committed. Add the source as iceberg:https://HOST/PATH#NAMESPACE.TABLE, for a REST catalog."
               .formatted(location));
@@ -68,7 +70,7 @@ record IcebergSource(Settings settings, String table, RestWarehouse catalog) imp
               .max(Comparator.comparingLong(it -> Long.parseLong(it.group(1))))
               .map(it -> TableMetadataParser.read(folder, location + "/metadata/" + it.group()));
       String made = newest.map(TableMetadata::location).orElse(location);
-      Settings.require(
+      require(
           TableFolder.plain(made).equals(TableFolder.plain(location)),
           "The table at %s was made at %s, and names the files there. Use that location."
               .formatted(location, made));

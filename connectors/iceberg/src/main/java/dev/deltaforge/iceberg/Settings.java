@@ -1,7 +1,7 @@
 package dev.deltaforge.iceberg;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.protocol.ConnectorSpec;
 import java.time.Duration;
 import java.util.Set;
@@ -84,11 +84,5 @@ record Settings(String location, String namespace, String prefix, int versions, 
     String value = spec.options().getOrDefault(name, usual);
     require(value.matches(pattern), "The option '%s' is %s.".formatted(name, wanted));
     return value;
-  }
-
-  static void require(boolean holds, String message) {
-    if (!holds) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, message);
-    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.deltaforge.iceberg;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.formats.convert.ParquetCells;
 import dev.deltaforge.formats.convert.TableColumns;
@@ -64,7 +66,7 @@ final class SourceFiles {
 
   TableFile locate(ContentFile<?> file) {
     String name = TableFolder.plain(file.location());
-    Settings.require(
+    require(
         file.format() == FileFormat.PARQUET || file.format() == FileFormat.PUFFIN,
         "The table's file %s is %s, and only Parquet is read. Set write.format.default to parquet, and rewrite the table's files."
             .formatted(name, file.format()));
@@ -149,7 +151,7 @@ final class SourceFiles {
               .filter(Objects::nonNull)
               .findFirst()
               .orElse(null);
-      Settings.require(
+      require(
           field != null && SourceColumns.of(field).scalar() != null,
           "The table has equality deletes by the nested or unknown field %d, which are not read. Rewrite its data files, and reload the source."
               .formatted(id));

@@ -1,5 +1,7 @@
 package dev.deltaforge.iceberg;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.connect.lake.LakeColumn;
 import dev.deltaforge.connect.lake.LakeTable;
 import dev.deltaforge.formats.convert.TableColumns.Naming;
@@ -26,10 +28,10 @@ final class SourceTable implements LakeTable {
   private final SourceFiles files;
 
   SourceTable(TableMetadata metadata, TableFolder folder) {
-    Settings.require(
+    require(
         metadata.uuid() != null,
         "The table has no UUID, so its replacement would go unnoticed. Upgrade it to format 2.");
-    Settings.require(
+    require(
         !metadata.properties().containsKey("encryption.key-id"),
         "The table is encrypted, and such tables are not read.");
     this.metadata = metadata;

@@ -2,7 +2,7 @@ package dev.deltaforge.server.routes;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.server.schedule.DaemonThreads;
+import dev.deltaforge.store.io.Daemons;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +31,7 @@ final class CoalescingReader<T> implements AutoCloseable {
   private final Supplier<T> read;
   private final Duration deadline;
   private final ExecutorService threads =
-      Executors.newFixedThreadPool(MOST_AT_ONCE, DaemonThreads.named("head-reader"));
+      Executors.newFixedThreadPool(MOST_AT_ONCE, Daemons.named("head-reader"));
 
   /** When each result is due, the earliest first. */
   private final Map<CompletableFuture<T>, Long> unanswered = new LinkedHashMap<>();

@@ -1,6 +1,6 @@
 package dev.deltaforge.server.routes;
 
-import dev.deltaforge.server.schedule.DaemonThreads;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.util.Optional;
@@ -54,7 +54,7 @@ final class RecentVersion implements AutoCloseable {
   void keepFollowing() {
     lastWantedNanos = clock.getAsLong();
     if (!following.get() && !following.getAndSet(true)) {
-      DaemonThreads.named("head-follower").newThread(this::follow).start();
+      Daemons.named("head-follower").newThread(this::follow).start();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.deltaforge.server.schedule;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Watch;
 import java.time.Duration;
 import java.util.Collections;
@@ -40,7 +41,7 @@ final class DeploymentPoller implements AutoCloseable {
     this.work = work;
     this.reporter = reporter;
     this.onCutover = onCutover;
-    DaemonThreads.named("deployment-poller").newThread(this::keepPolling).start();
+    Daemons.named("deployment-poller").newThread(this::keepPolling).start();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Daemons;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +29,7 @@ public final class FollowerWarmer implements AutoCloseable {
     this.store = store;
     this.election = election;
     this.news = news;
-    DaemonThreads.named("follower").newThread(this::follow).start();
+    Daemons.named("follower").newThread(this::follow).start();
   }
 
   @Override

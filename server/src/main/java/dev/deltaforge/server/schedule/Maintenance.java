@@ -3,6 +3,7 @@ package dev.deltaforge.server.schedule;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.deltaforge.store.io.Daemons;
 import java.time.Duration;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
@@ -34,7 +35,7 @@ final class Maintenance implements AutoCloseable {
 
   private final LeaderWork work;
   private final ScheduledThreadPoolExecutor thread =
-      new ScheduledThreadPoolExecutor(1, DaemonThreads.named("maintenance"), new DiscardPolicy());
+      new ScheduledThreadPoolExecutor(1, Daemons.named("maintenance"), new DiscardPolicy());
   private final AtomicLong runs = new AtomicLong();
   private volatile long startedNanos;
   private long cleanedNanos = System.nanoTime();

@@ -4,6 +4,7 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.election.LeaderRequest;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Folders;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
@@ -36,7 +37,7 @@ public final class RepairRequester implements AutoCloseable {
           0,
           TimeUnit.SECONDS,
           new SynchronousQueue<>(),
-          DaemonThreads.named("repair"),
+          Daemons.named("repair"),
           new DiscardPolicy());
 
   public RepairRequester(Store store, Election election) {

@@ -12,6 +12,7 @@ import dev.deltaforge.server.election.Activity.Failure;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.election.Leader;
 import dev.deltaforge.server.election.LeaderRequest;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Watch;
 import java.time.Duration;
 import java.time.Instant;
@@ -64,8 +65,7 @@ public final class Scheduler implements Leader {
 
   private final RequestQueue runs = new RequestQueue();
   private final RequestQueue adminTasks = new RequestQueue();
-  private final ExecutorService threads =
-      Executors.newCachedThreadPool(DaemonThreads.named("leader"));
+  private final ExecutorService threads = Executors.newCachedThreadPool(Daemons.named("leader"));
   private final ExecutorService notes =
       new ThreadPoolExecutor(
           0,
@@ -73,7 +73,7 @@ public final class Scheduler implements Leader {
           1,
           TimeUnit.SECONDS,
           new ArrayBlockingQueue<>(FailedRuns.KEPT),
-          DaemonThreads.named("failed-runs"),
+          Daemons.named("failed-runs"),
           new ThreadPoolExecutor.DiscardPolicy());
   private final CompletableFuture<Void> resignation = new CompletableFuture<>();
   private final CompletableFuture<Void> end;

@@ -1,5 +1,7 @@
 package dev.deltaforge.connect.intake;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.connect.intake.FileMark.Place;
 import dev.deltaforge.connect.intake.FolderQueue.Entry;
 import dev.deltaforge.connect.intake.FolderQueue.Kind;
@@ -86,7 +88,7 @@ final class FolderRead {
   /** A server that lacks a mount sees another folder under the path, which is empty. */
   private void checkIsMounted(String other) {
     if (folder.hasPathOf(other) && folder.storage().list("").isEmpty()) {
-      Sources.require(
+      require(
           intake.choice() == Resume.SKIP,
           "%s is empty, and is not the folder that the source has read. Check that this machine has its mount. If the folder was made anew, its first file or `source sync --skip --confirm changed` resumes the source."
               .formatted(folder.nameOf("")));

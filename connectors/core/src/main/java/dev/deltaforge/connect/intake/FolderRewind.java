@@ -1,5 +1,7 @@
 package dev.deltaforge.connect.intake;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.connect.intake.ContentIndex.Content;
 import dev.deltaforge.connect.intake.FileMark.Fate;
 import dev.deltaforge.connect.intake.FileMark.Place;
@@ -137,7 +139,7 @@ final class FolderRewind {
         marks.set(taken.key(), (intake.reloads() ? mark : mark.leftOut()).text());
       }
     }
-    Sources.require(
+    require(
         corrected.isEmpty(),
         "--corrected names %s, but the source has no such file to take again. Nothing has changed."
             .formatted(String.join(", ", corrected)));

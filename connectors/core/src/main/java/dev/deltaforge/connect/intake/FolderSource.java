@@ -1,5 +1,7 @@
 package dev.deltaforge.connect.intake;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.Source;
@@ -39,7 +41,7 @@ record FolderSource(WatchedFolder folder, RepeatPolicy repeats) implements Sourc
 
     @Override
     public void check(ConnectorSpec spec) {
-      Sources.require(
+      require(
           spec.url().matches("(/|hdfs://|s3://[^/])[^\\x00]*"),
           "No kind of source takes this URL. Name a folder by its absolute path, hdfs://…, s3://… or deltaforge:TARGET#TABLE.");
       spec.options()
@@ -49,13 +51,13 @@ record FolderSource(WatchedFolder folder, RepeatPolicy repeats) implements Sourc
                     name.equals(RepeatPolicy.OPTION)
                         ? List.of("stop", "take", "skip")
                         : List.of("true", "false");
-                Sources.require(
+                require(
                     allowed.contains(value),
                     "The option '%s' is %s.".formatted(name, String.join(" or ", allowed)));
               });
       String watched = asFolder(spec.url());
       String own = asFolder(store.storage().location());
-      Sources.require(
+      require(
           !own.startsWith(watched)
               && (!watched.startsWith(own) || watched.startsWith(own + Folders.INBOX + "/")),
           "The source would take the store's own files. Watch a folder beside the store.");

@@ -1,13 +1,13 @@
 package dev.deltaforge.connect.intake;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.client.Service;
 import dev.deltaforge.connect.Connector;
 import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.connect.source.SourceProvider;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.protocol.ConnectorSpec;
@@ -70,11 +70,5 @@ public record Sources(
     all.add(new TableSource.Provider(store, stores));
     all.add(new FolderSource.Provider(store));
     return all.stream().filter(it -> url.startsWith(it.prefix())).findFirst().orElseThrow();
-  }
-
-  static void require(boolean holds, String message) {
-    if (!holds) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, message);
-    }
   }
 }

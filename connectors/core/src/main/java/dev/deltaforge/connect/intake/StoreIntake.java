@@ -1,5 +1,7 @@
 package dev.deltaforge.connect.intake;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.connect.ConnectorRegistry;
@@ -111,7 +113,7 @@ final class StoreIntake implements Intake, AutoCloseable {
       choice = Resume.NONE;
     }
     boolean isPaused = at != null && at.paused() != null;
-    Sources.require(
+    require(
         order.request().corrected().isEmpty()
             || choice == Resume.NONE
             || (subject.prefix().equals(FolderSource.PREFIX)
@@ -134,7 +136,7 @@ final class StoreIntake implements Intake, AutoCloseable {
     } else if (!isOwn(at.point())) {
       throw mismatch("an earlier source of that name had another input, or another kind of URL");
     } else if (isPaused) {
-      Sources.require(
+      require(
           answer == Resume.SKIP,
           "A rollback, or another source's reload, has paused the source '%s'. `source sync --replay` takes again what was undone, and `source sync --skip` goes on without it."
               .formatted(spec.name()));
@@ -327,7 +329,7 @@ final class StoreIntake implements Intake, AutoCloseable {
   @Override
   public void accept(SourceBatch batch) throws IOException {
     checkWanted.run();
-    Sources.require(
+    require(
         batch.position().toString().length() <= LONGEST_POSITION,
         "A source's position is too long. Use marks.");
     if (held != null) {

@@ -1,5 +1,7 @@
 package dev.deltaforge.connect.intake;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.client.Client;
 import dev.deltaforge.client.Service;
@@ -90,7 +92,7 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
 
     private static Matcher parse(ConnectorSpec spec) {
       Matcher url = URL.matcher(spec.url());
-      Sources.require(
+      require(
           url.matches(),
           "Write deltaforge:TARGET#TABLE, where TARGET is a store's absolute path or URL, or its servers' URLs.");
       return url;
@@ -118,7 +120,7 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
     if (lacksFields) {
       intake.checkMayRetake("its input has a new field");
     }
-    Sources.require(
+    require(
         !intake.reloads() || head.version() > 0,
         "The upstream store has no version to reload, so nothing has changed.");
     Optional<ConsumerStatus> kept =
@@ -187,19 +189,18 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
 
   /** Refuses what would make the input differ from the table without a bad record to show it. */
   private void checkFits(Status head, Input<?> input) {
-    Sources.require(
-        !own.kept().has(head.version(), head.versionId()), "A store cannot be its own source.");
+    require(!own.kept().has(head.version(), head.versionId()), "A store cannot be its own source.");
     TableSchema schema = upstream.schema(table, head.version());
     List<String> key = input.keyShape().names();
-    Sources.require(
+    require(
         lowerCase(key).equals(lowerCase(schema.key())),
         "The table '%s' has the key %s, but the input '%s' has %s. Give the input the table's key."
             .formatted(table, schema.key(), input.name(), key));
-    Sources.require(
+    require(
         schema.fields().stream().noneMatch(it -> it.name().equalsIgnoreCase(input.deleteMarker())),
         "The table '%s' has a field '%s', which the input '%s' takes for a delete. Give the input another delete marker."
             .formatted(table, input.deleteMarker(), input.name()));
-    Sources.require(
+    require(
         input.orderField().isEmpty(),
         "The input '%s' is ordered by a field, so it would ignore some of the table's changes. Leave out its orderedBy."
             .formatted(input.name()));
