@@ -149,3 +149,80 @@ One wrong guess: `PluginContext.hostname()` is public, works in local mode, and 
 The rows of [the table of the tick](#winning-back-the-tick) build on each other, so their ratios give each change alone. Putting the code inside the tasks saved 16% of a tick's time (1.40 to 1.18).
 Dropping the empty task then saved 18% (1.18 to 0.97). Each rests on one row against another, on a busy machine. The bare Kryo was never run side by side with Spark's:
 1.19 and 1.10 come from different trials. [The ablation](ablation.md) has the other parts of the plug-in.
+
+## The runner and the plug-in in detail
+
+The manual once gave every rule and delay. They were these, when small runs had just moved to resident workers.
+
+**A store has one application,** and the leading server is its driver. A new leader has the cluster manager end the old leader's application, so that a frozen leader cannot keep the cores.
+If the application dies, is forgotten by the master, or has no executor for 15 s of a run, that run fails and the next starts another application.
+A leader that had no executor lets another server lead. A new leader does so after 35 s if the standalone master has workers, but only once in ten minutes, since they may just be slow.
+
+**Each stage is one Spark job,** with a task for each shard that has work. Spark has no public call to run only the map side of a shuffle, so such a job aborts itself once its tasks have finished.
+**Spark's web pages list those jobs as failed,** with a message that says they are not. Spark retries tasks, speculates on slow ones, and remakes lost output. The first result of each task counts. An error of the job or of the data is not retried.
+
+**A run's parallelism follows its size.** A big full run has up to eight tasks for each core, and four from about 200 cores on. A task prefers the machine that will read its files in small runs, but an idle machine takes any task.
+An incremental run starts on the pairs. If it finds too much to map, it starts again on Spark, and its report lists the earlier stages as "before a restart".
+The build of a new job and a server's `verify` leave cores free for runs.
+
+### The disk cache
+
+A worker's cache keeps the state and kept input that the worker wrote or read, in pages of 64 KiB. Between runs it fetches the files of its own and its partner's shards, derived state first, into three quarters of the cache. Pages have checksums, so an old, torn or deleted cache costs only time. Damage to the original shows after a miss, or to `verify`, which bypasses the cache.
+The cache shrinks to leave a tenth of the disk free, or 4 GiB if that is less, and has at most one file for each 64 KiB of disk. When it is full, kept input beyond a quarter goes before derived state that was used in the last hour.
+
+After a few misses, a task [prefetches its next keys](cold-lookups.md) on many threads. That covers the kept input, tables, `zip` and most reducers, but not joins.
+
+Batches bypass the cache, and are read on a worker that holds one of their replicas where possible. For that, a worker and its DataNode must go by the same host name or address.
+A task [prefetches uploaded files](prefetch.md) of up to 16 MiB into a 32nd of the heap, and reads a file itself if that takes over 2 s.
+
+### The shuffle
+
+Pieces under 64 KiB from over 48 senders [take two hops](spark-exchange.md) through Spark's shuffle, so that a task fetches from about 2√n of n workers.
+Each task chooses between one hop and two, and the driver holds all its attempts to the first choice. The first hop is an extra Spark stage, unless another stage with a task in every shard can carry it.
+
+**Nothing travels without a checksum:** shuffle data, tasks, results and spilled pages all have one. Output that fails its checksum is made again.
+A truncated shuffle file may show only in the audit, and so may two attempts that emit rows in different orders. So after a failed audit, or if no retry gets sound bytes, the run starts again, at most twice.
+
+### Slow, silent and failing workers
+
+On Spark's own shuffle, with our defaults:
+
+| what happens | what Spark does |
+| --- | --- |
+| a task takes twice the median and over 1.5 s, or a stage's only task 10 s | starts a speculative attempt on another host |
+| a task fails twice on one executor, or four tasks of a stage do | gives that executor no more of that task or stage |
+| a link between two workers is missing | tries to connect for a minute, and then remakes all of that peer's output |
+| an executor dies, is silent for 30 s, or has a hung disk for two minutes | replaces it, remakes its output, and retries the tasks that needed that output |
+
+Spark closes a connection on which no whole block has come for 120 s. If a block can take longer on your network, raise `spark.shuffle.io.connectionTimeout`, or a run may never end.
+A fetch from a frozen machine waits up to twice that long, so on a fast network [a lower value helps](stock-spark.md#slow-links-and-frozen-peers).
+
+Output is remade from the shuffles of earlier stages, which are kept while every disk has room for four times as much. If they are gone, those stages run again.
+
+### The shuffle plug-in
+
+The plug-in carries a run or a `verify` over missing or slow links and lost workers. Without it every answer is still right, but such faults delay a run for much longer, and very slow links need a longer timeout. [The journal](ablation.md) has what each part costs and gains.
+
+The plug-in **fits only Spark 4.3,** and the runner refuses to start with it on another release. Our launcher turns it on, and on your own cluster it is off. Set `spark.deltaforge.shufflePlugin`, and restart the servers.
+That setting replaces your `spark.shuffle.manager` and `spark.shuffle.sort.io.plugin.class`, and adds to `spark.plugins`. The external shuffle service is then never used.
+
+**A fetch takes whichever path works.** Say that worker A cannot reach worker B. After about a second, A also asks the replica of B's output. Then A asks its eight *relay peers* on other hosts, one after another, to fetch from B on its behalf.
+The first answer counts, and for 30 s A asks B last. If many fetches are silent at once, the network is probably just busy, so all but eight wait 5 s first. No further port is needed.
+
+**Large or late shuffle output has a replica** on a relay peer, so a worker's death costs only the task that it was running. Replicas take at most a quarter of a disk's free room. A run goes on without those that do not fit or are lost.
+
+**A large run on over 48 workers [shuffles over a grid](grid-shuffle.md).** On 1,000 workers, the executors form 32 rows and the shards 32 groups. A task cuts its replica into a *stripe* for each group, and sends each stripe to one executor in that group's row.
+A reader asks only the executors of its row. So a worker connects to about 2√n others, and no more bytes travel than with a whole replica. A lost or slow stripe is fetched from the executor that made it.
+
+**A stage's code travels inside its tasks,** because Spark's broadcast has no relay and costs a call to every executor. Executors also delete old shuffles themselves, including those of their worker's dead executors.
+
+| what happens | what the plug-in does |
+| --- | --- |
+| three attempts in a row fail, or lose to speculative attempts | excludes the executor for 30 s, and twice as long each further time. A tenth at most are excluded |
+| a task reaches neither a peer nor most relay peers, or no DataNode of a block | excludes the task's executor, and retries elsewhere |
+| the relay peers cannot reach a peer either | excludes that peer, and remakes its output that has no replica |
+| an executor dies | remakes its output that has no replica. Other tasks run on |
+| an executor is silent for 2 s, in a run's first 15 s | gives it no new task until it is heard again |
+| an executor is silent for 5 s plus a quarter of the run's age, 45 s at most, or for 10 s between runs | replaces it, as if it had died |
+| no byte of a fetch comes for twice that time | closes the connection |
+| all executors are silent | waits 15 s longer, within those 45 s. If only most are silent, it waits all 45 s |
