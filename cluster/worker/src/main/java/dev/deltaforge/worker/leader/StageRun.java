@@ -388,6 +388,12 @@ final class StageRun<R extends Serializable> {
             .formatted(stage.name(), workflow.crew.fate(worker));
     LOG.warn(lastLoss);
     List<Try> lost = tries.values().stream().filter(it -> it.worker == worker).toList();
+    if (!workflow.isAlone() && worker.link().framesHeard() == 0) {
+      // It was gone before it got them, so this says nothing of their tasks.
+      lost.forEach(attempt -> end(attempt, /* succeeded= */ false));
+      isUrgent = true;
+      return;
+    }
     lost.forEach(this::forget);
 
     for (Try attempt : lost) {

@@ -28,6 +28,9 @@ public final class WorkerPool implements AutoCloseable {
   private static final Duration LONG_PATIENCE = Duration.ofSeconds(30);
   private static final Duration LONG_PATIENCE_LASTS = Duration.ofMinutes(1);
 
+  /** Each executor has a new address. */
+  private static final int MOST_REMEMBERED = 1000;
+
   private record Dialled(Connection connection, long nanos) {}
 
   private final byte[] secret;
@@ -80,15 +83,15 @@ public final class WorkerPool implements AutoCloseable {
     Set<Address> kept = new HashSet<>(pairs.owners());
     kept.forEach(owner -> to(owner).closeIfLongSilent());
     listed.forEach(member -> kept.add(member.address()));
-    for (Address gone : byAddress.keySet()) {
-      if (!kept.contains(gone)) {
-        byAddress.computeIfPresent(
-            gone,
-            (same, dialled) -> {
-              dialled.connection.close();
-              return null;
-            });
-      }
+    // A run under way may still name such a worker, and must find that it is doubted.
+    byAddress.forEach(
+        (address, dialled) -> {
+          if (!kept.contains(address)) {
+            dialled.connection.close();
+          }
+        });
+    if (byAddress.size() > kept.size() + MOST_REMEMBERED) {
+      byAddress.keySet().retainAll(kept);
     }
   }
 

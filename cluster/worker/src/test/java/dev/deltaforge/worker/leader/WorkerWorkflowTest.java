@@ -60,7 +60,7 @@ class WorkerWorkflowTest {
 
   @TempDir Path folder;
   private final List<Machine> machines = new ArrayList<>();
-  private List<Member> members;
+  private volatile List<Member> members;
   private WorkerPool pool;
   private long term;
 
@@ -233,6 +233,31 @@ class WorkerWorkflowTest {
           run(workflow, 1, sent);
         }
       }
+    }
+  }
+
+  @Test
+  void ownersThatHaveLongBeenGoneFailNoTask() throws IOException {
+    growTo(6);
+    List<Member> listed = members.subList(4, 6);
+    Pairs outdated = new Pairs(members.stream().map(Member::address).toList());
+    machines.subList(0, 4).forEach(it -> it.freeze(true));
+    CompletableFuture<Void> tending =
+        CompletableFuture.runAsync(
+            () -> {
+              while (members != null) {
+                pool.tend(Pairs.NONE, listed);
+                LockSupport.parkNanos(50_000_000);
+              }
+            });
+
+    try (Workflow workflow =
+        new WorkerWorkflow(
+            pool.crewOf(outdated, () -> listed, shards, 8), WORK, shards, shards, pool.deaths())) {
+      run(workflow, 1, run(workflow, 0, 0));
+    } finally {
+      members = null;
+      tending.join();
     }
   }
 

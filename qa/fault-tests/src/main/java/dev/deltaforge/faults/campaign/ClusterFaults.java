@@ -97,7 +97,7 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
             "two machines' disks lost",
             Company.SPARING,
             List.of(DATANODE, DATANODE, worker, worker),
-            common.disks()::empty));
+            hit -> common.disks().empty(killUsersOfDisks(hit))));
   }
 
   private Fault onNetwork(Harm harm, Aim... side) {
@@ -131,9 +131,28 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
     Disks disks = common.disks();
     return List.of(
         common.fullDisk(aim),
-        Fault.of("power loss", aim, disks::cutPower),
-        Fault.of("empty disk", aim, disks::empty).with(Company.SPARING),
-        Fault.of("old disk", aim, hit -> disks.rollBack(hit.get(0))).with(Company.SPARING));
+        Fault.of("power loss", aim, hit -> disks.cutPower(killUsersOfDisks(hit))),
+        Fault.of("empty disk", aim, hit -> disks.empty(killUsersOfDisks(hit)))
+            .with(Company.SPARING),
+        Fault.of("old disk", aim, hit -> disks.rollBack(killUsersOfDisks(hit).get(0)))
+            .with(Company.SPARING));
+  }
+
+  /** A worker's disk also holds the cache of its machine's ingest process. Returns the victims. */
+  private List<Daemon> killUsersOfDisks(List<Daemon> victims) {
+    List<String> names =
+        victims.stream()
+            .filter(WORKER::fits)
+            .map(it -> it.name().replace("worker", "ingest"))
+            .toList();
+    List<Daemon> users =
+        cluster.daemons().stream()
+            .filter(it -> names.contains(it.name()) && !it.processes().isEmpty())
+            .toList();
+    if (!users.isEmpty()) {
+      Signals.kill(users);
+    }
+    return victims;
   }
 
   private List<Fault> onData() {

@@ -103,7 +103,8 @@ public final class Disks {
 
   /** Takes the copy that {@link #rollBack} will bring back. */
   public void backUp(Daemon daemon) {
-    Cure wake = Signals.freeze(List.of(daemon));
+    // A record that loops ends an ingest process, which only the next healing starts again.
+    Cure wake = daemon.processes().isEmpty() ? Cure.NONE : Signals.freeze(List.of(daemon));
     Shell.run("sh", "-c", "rm -rf $1 && cp -a $0 $1", daemon.folder(), backup(daemon));
     wake.apply();
   }
