@@ -533,7 +533,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     library.publish("b", "hen");
     try (Connection holder = server.connect()) {
       PostgresServer.sql(holder, "BEGIN; LOCK %s IN SHARE MODE".formatted(name + merged));
-      var step = CompletableFuture.runAsync(() -> catchThrowable(() -> sync(false)));
+      var step = CompletableFuture.supplyAsync(() -> catchThrowable(() -> sync(false)));
       server.awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted");
       var restore =
           CompletableFuture.supplyAsync(
