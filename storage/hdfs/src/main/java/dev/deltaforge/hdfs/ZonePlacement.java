@@ -1,31 +1,39 @@
 package dev.deltaforge.hdfs;
 
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configurable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.hdfs.DFSConfigKeys;
-import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.server.blockmanagement.BlockPlacementPolicyRackFaultTolerant;
+import org.apache.hadoop.hdfs.server.blockmanagement.DatanodeDescriptor;
 import org.apache.hadoop.hdfs.server.blockmanagement.DatanodeStorageInfo;
 import org.apache.hadoop.net.Node;
 import org.apache.hadoop.net.NodeBase;
 
 /**
- * Gives each replica its own zone, and avoids a silent DataNode from the moment that it is stale.
- * Hadoop avoids none until a thread that wakes every five seconds has counted one, and no write can
- * get past a lost zone before that. It runs in the NameNode, and so may use no other module.
+ * Spreads a block's replicas evenly over the zones that are heard. Hadoop's own policy does that
+ * too, but a lost zone stops all writes under it. It avoids no stale DataNode until a thread that
+ * wakes every five seconds has counted one. And it then draws every DataNode for every block, in
+ * quadratic time. This runs in the NameNode, and so may use no other module.
  */
 public final class ZonePlacement extends BlockPlacementPolicyRackFaultTolerant
     implements Configurable {
-  private static final long COUNT_HOLDS_NANOS = 100_000_000;
+  private static final long LIST_HOLDS_NANOS = 100_000_000;
 
   private Configuration settings;
-  private long countedNanos = System.nanoTime() - COUNT_HOLDS_NANOS;
-  private boolean areMostHeard;
+  private long listedNanos = System.nanoTime() - LIST_HOLDS_NANOS;
+  private Map<String, List<DatanodeDescriptor>> heardByZone;
 
   @Override
   public void setConf(Configuration settings) {
@@ -50,58 +58,86 @@ public final class ZonePlacement extends BlockPlacementPolicyRackFaultTolerant
       EnumMap<StorageType, Integer> types)
       throws NotEnoughReplicasException {
     int all = chosen.size() + replicas;
-    if (!avoidsStale && areMostHeard()) {
-      try {
-        // Each try adds what it has looked at to the exclusions.
-        return super.chooseTargetInOrder(
-            replicas,
+    Map<String, List<DatanodeDescriptor>> heard = heardByZone();
+    // This takes the given DataNode if it suits, and excludes it in any case.
+    Taker taker =
+        node -> chooseLocalStorage(node, excluded, blockBytes, all, chosen, true, types) != null;
+    if (chosen.isEmpty() && !heard.isEmpty() && writer instanceof DatanodeDescriptor own) {
+      var unused = taker.takes(own);
+    }
+
+    List<String> zones = new ArrayList<>(heard.keySet());
+    Collections.shuffle(zones, ThreadLocalRandom.current());
+    while (chosen.size() < all && !zones.isEmpty()) {
+      String emptiest = Collections.min(zones, Comparator.comparing(it -> countIn(it, chosen)));
+      if (!takesAny(heard.get(emptiest), taker)) {
+        zones.remove(emptiest);
+      }
+    }
+    return chosen.size() == all
+        ? chosen.get(0).getDatanodeDescriptor()
+        : super.chooseTargetInOrder(
+            all - chosen.size(),
             writer,
-            new HashSet<>(excluded),
+            excluded,
             blockBytes,
             mostInAZone,
             chosen,
-            true,
+            avoidsStale,
             isNew,
             types);
-      } catch (NotEnoughReplicasException tooFewAreHeard) {
-        chosen.forEach(it -> addToExcludedNodes(it.getDatanodeDescriptor(), excluded));
-      }
-    }
-    return super.chooseTargetInOrder(
-        all - chosen.size(),
-        writer,
-        excluded,
-        blockBytes,
-        mostInAZone,
-        chosen,
-        avoidsStale,
-        isNew,
-        types);
   }
 
-  /** Otherwise the NameNode itself has likely been paused or cut off. */
-  private synchronized boolean areMostHeard() {
+  private interface Taker {
+    boolean takes(DatanodeDescriptor node) throws NotEnoughReplicasException;
+  }
+
+  private static boolean takesAny(List<DatanodeDescriptor> zone, Taker taker)
+      throws NotEnoughReplicasException {
+    int first = ThreadLocalRandom.current().nextInt(zone.size());
+    for (int i = 0; i < zone.size(); i++) {
+      if (taker.takes(zone.get((first + i) % zone.size()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long countIn(String zone, List<DatanodeStorageInfo> chosen) {
+    return chosen.stream()
+        .filter(it -> it.getDatanodeDescriptor().getNetworkLocation().equals(zone))
+        .count();
+  }
+
+  /**
+   * Returns none if most are stale, since the NameNode itself was then likely paused or cut off.
+   */
+  private synchronized Map<String, List<DatanodeDescriptor>> heardByZone() {
     long now = System.nanoTime();
-    if (now - countedNanos >= COUNT_HOLDS_NANOS) {
-      countedNanos = now;
+    if (now - listedNanos >= LIST_HOLDS_NANOS) {
+      listedNanos = now;
       long staleMillis =
           settings.getLong(
               DFSConfigKeys.DFS_NAMENODE_STALE_DATANODE_INTERVAL_KEY,
               DFSConfigKeys.DFS_NAMENODE_STALE_DATANODE_INTERVAL_DEFAULT);
-      areMostHeard = 2 * staleUnder(NodeBase.ROOT, staleMillis) <= clusterMap.getNumOfLeaves();
+      List<DatanodeDescriptor> heard =
+          new ArrayList<>(under(NodeBase.ROOT).filter(it -> !it.isStale(staleMillis)).toList());
+      // Otherwise one DataNode would get all the blocks that its neighbour cannot take.
+      Collections.shuffle(heard, ThreadLocalRandom.current());
+      heardByZone =
+          2 * heard.size() < clusterMap.getNumOfLeaves()
+              ? Map.of()
+              : heard.stream().collect(groupingBy(DatanodeDescriptor::getNetworkLocation));
     }
-    return areMostHeard;
+    return heardByZone;
   }
 
-  private int staleUnder(String place, long staleMillis) {
-    int stale = 0;
-    for (Node node : clusterMap.getDatanodesInRack(place)) {
-      if (node instanceof DatanodeInfo dataNode) {
-        stale += dataNode.isStale(staleMillis) ? 1 : 0;
-      } else {
-        stale += staleUnder(NodeBase.getPath(node), staleMillis);
-      }
-    }
-    return stale;
+  private Stream<DatanodeDescriptor> under(String place) {
+    return clusterMap.getDatanodesInRack(place).stream()
+        .flatMap(
+            it ->
+                it instanceof DatanodeDescriptor node
+                    ? Stream.of(node)
+                    : under(NodeBase.getPath(it)));
   }
 }
