@@ -73,11 +73,16 @@ public interface Channel {
   /** A channel's rows, with a digest of those that the step has really taken. */
   final class ChannelInput extends Cursor {
     private final Cursor rows;
-    private final Digest.Sum digest = new Digest.Sum();
+    private final ChannelDigest digest;
     private long count;
 
     public ChannelInput(Cursor rows) {
+      this(rows, Optional.empty());
+    }
+
+    ChannelInput(Cursor rows, Optional<ListKey> key) {
       this.rows = rows;
+      digest = new ChannelDigest(key);
     }
 
     @Override
@@ -86,7 +91,7 @@ public interface Channel {
         return false;
       }
       standOn(rows);
-      digest.add(row, length, weight);
+      digest.add(rows);
       count++;
       return true;
     }

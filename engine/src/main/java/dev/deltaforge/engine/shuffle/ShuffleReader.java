@@ -70,7 +70,7 @@ public final class ShuffleReader {
       Thresholds.Lists thresholds,
       UnaryOperator<Cursor> readAhead) {
     if (!sortedRuns.containsKey(number + LISTS)) {
-      return new ChannelInput(readAhead.apply(open(number)));
+      return new ChannelInput(readAhead.apply(open(number)), key);
     }
     // Three merges go on at once: of single rows, of lists, and of a prefix's overflow.
     long share = budget / 3;
@@ -84,7 +84,7 @@ public final class ShuffleReader {
         sortedRuns.containsKey(number)
             ? MergingCursor.of(List.of(open(number, share), unpacked))
             : unpacked;
-    return new ChannelInput(readAhead.apply(all));
+    return new ChannelInput(readAhead.apply(all), key);
   }
 
   Cursor open(int channel) {

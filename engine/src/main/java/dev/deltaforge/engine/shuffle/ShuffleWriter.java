@@ -10,12 +10,12 @@ import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.zset.Cursor;
-import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Partitions;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Takes the rows that a task makes, and sends them sorted whenever its memory is full. Those for a
@@ -55,26 +55,26 @@ public final class ShuffleWriter {
   private static final class Lists {
     final ListSampler sampler;
     final SortBuffer buffer;
-    private Digest.Sum digest = new Digest.Sum();
+    private final Optional<Channel.ListKey> key;
+    private ChannelDigest digest;
     private long grossWeight;
 
-    Lists(ListSampler sampler, SortBuffer buffer) {
+    Lists(Channel.ListKey key, ListSampler sampler, SortBuffer buffer) {
+      this.key = Optional.of(key);
+      digest = new ChannelDigest(this.key);
       this.sampler = sampler;
       this.buffer = buffer;
     }
 
     int add(RowList list) {
-      for (list.rewind(); list.next(); ) {
-        RowWriter row = list.row();
-        digest.add(row.bytes(), row.length(), list.weight());
-      }
+      digest.add(list);
       grossWeight = Weights.plus(grossWeight, Weights.times(list.count(), Math.abs(list.weight())));
       return buffer.add(list.bytes(), list.length(), list.weight());
     }
 
     ChannelOutput takeOutput(BitSet reached) {
       var taken = new ChannelOutput(digest.digest(), grossWeight, reached);
-      digest = new Digest.Sum();
+      digest = new ChannelDigest(key);
       grossWeight = 0;
       return taken;
     }
@@ -151,7 +151,9 @@ public final class ShuffleWriter {
     if (key != null && channels.get(channel).kindFrom(stage) == Kind.SHUFFLE) {
       lists[channel] =
           new Lists(
-              new ListSampler(key.whole(), listThresholds), new SortBuffer(shards.partitions()));
+              key,
+              new ListSampler(key.whole(), listThresholds),
+              new SortBuffer(shards.partitions()));
     }
   }
 
@@ -219,7 +221,8 @@ public final class ShuffleWriter {
 
   /** Cuts sorted rows into blocks for their shards, and takes the audit's digest. */
   private ChannelOutput send(int channel, int label, Cursor rows, boolean stays) {
-    Digest.Sum digest = new Digest.Sum();
+    ChannelDigest digest = new ChannelDigest(channels.get(channel).listKey());
+    boolean areLists = label != channel;
     BitSet reached = new BitSet();
     long grossWeight = 0;
     for (boolean more = rows.next(); more; ) {
@@ -227,7 +230,9 @@ public final class ShuffleWriter {
       int last = shards.last(shard);
       do {
         block.add(rows);
-        digest.add(rows.row(), rows.length(), rows.weight());
+        if (!areLists) {
+          digest.add(rows);
+        }
         grossWeight = Weights.plus(grossWeight, Math.abs(rows.weight()));
         more = rows.next();
       } while (more && Partitions.of(rows.row()) <= last && !block.hasReached(blockBytes));
