@@ -20,6 +20,14 @@ public final class HotKeyDetector {
   /** A cell's other keys then have far fewer rows than a hot one, and few cells stay cached. */
   private static final int CELLS_A_SHARD = 32;
 
+  /**
+   * To spread a prefix spares its owner only the adding up of repeats, which is about a seventh of
+   * its work if they come in long lists. So such a prefix may be this many times as frequent.
+   */
+  private static final int MOST_LIST_TOLERANCE = 4;
+
+  private static final int LONG_LIST = 8;
+
   private final OperatorContext context;
   private final double leastShare;
   private final int partitions;
@@ -70,15 +78,16 @@ public final class HotKeyDetector {
   public boolean route(RowList list) {
     long hash = Partitions.hash(list.bytes(), list.prefixEnd());
     Partitions.place(list.bytes(), hash, partitions);
-    return countsAsHot(hash, list.count());
+    int tolerance = Math.min(MOST_LIST_TOLERANCE, 1 + list.count() / LONG_LIST);
+    return countsAsHot(hash, list.count(), tolerance * leastShare);
   }
 
   boolean routeByHash(RowWriter row, long hash) {
     Partitions.place(row.bytes(), hash, partitions);
-    return countsAsHot(hash, 1);
+    return countsAsHot(hash, 1, leastShare);
   }
 
-  private boolean countsAsHot(long hash, int more) {
+  private boolean countsAsHot(long hash, int more, double share) {
     int cell = NUMBERS * (int) hash & cells.length - 1;
     rows += more;
     if (cells[cell + CANDIDATE] != hash) {
@@ -100,6 +109,6 @@ public final class HotKeyDetector {
     cells[cell + COUNT] += more;
     long count = cells[cell + COUNT];
     return count >= (sources < fewestSources ? fewestRows : fewestRowsAShard)
-        && count >= leastShare * rows;
+        && count >= share * rows;
   }
 }
