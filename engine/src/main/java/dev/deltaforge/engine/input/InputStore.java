@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.engine.input.BatchedRecords.Place;
 import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.schema.Schemas;
@@ -40,7 +41,7 @@ public final class InputStore {
   private final Config config;
   private final ZSetCursor rows;
   private final BlobReader bodies;
-  private final RecordWriter changes;
+  private final BatchedRecords changes;
   private final RecordDecoder decoder;
   private final Thresholds.Blobs thresholds;
   private final RowWriter replaced = new RowWriter();
@@ -48,30 +49,19 @@ public final class InputStore {
   private Digest change = Digest.EMPTY;
   private QuarantineStore quarantine;
 
-  /** What a task must know of one input besides its segments. {@link InputStores} makes it. */
-  public static final class Config implements Serializable {
-    private static final long serialVersionUID = 1;
-
-    private final Schemas schemas;
-    private final Map<String, List<BlobFile>> blobsBySet;
-
-    /** What new bodies of current records are compressed with, or null. */
-    private final BlobDictionary dictionary;
-
-    /** Whether this run has found the dictionary sound in the store, so that a copy will do. */
-    private final boolean isChecked;
-
-    Config(
-        Schemas schemas,
-        Map<String, List<BlobFile>> blobsBySet,
-        BlobDictionary dictionary,
-        boolean isChecked) {
-      this.isChecked = isChecked;
-      this.schemas = schemas;
-      this.blobsBySet = blobsBySet;
-      this.dictionary = dictionary;
-    }
-
+  /**
+   * What a task must know of one input besides its segments. {@link InputStores} makes it.
+   *
+   * @param dictionary what new bodies of current records are compressed with, or null
+   * @param isChecked whether this run has found the dictionary sound in the store, so that a copy
+   *     will do
+   */
+  public record Config(
+      Schemas schemas,
+      Map<String, List<BlobFile>> blobsBySet,
+      BlobDictionary dictionary,
+      boolean isChecked)
+      implements Serializable {
     /** Opens the records of one of the input's pending parts. */
     public BodyReader open(InputLayout input, Part part, SegmentReader reader) {
       return new BodyReader(reader, part, input, schemas);
@@ -115,13 +105,14 @@ public final class InputStore {
     decoder = new RecordDecoder(config.schemas.of(input), input.shape(), input.keyShape());
     rows = context.saved(set);
     bodies = config.bodiesOf(input, set, context.reader());
-    changes =
+    var writer =
         new RecordWriter(
             set,
             context.changes(set),
             context.files(),
             InputChange.of(context).blobs,
             () -> config.codecForNewBodies(context.reader().files()));
+    changes = new BatchedRecords(writer);
     thresholds = context.thresholds().blobs();
   }
 
@@ -150,11 +141,11 @@ public final class InputStore {
     change = plusReplacement(change, stored, record, replaced);
     int headEnd = keyEnd + PartLayout.FINGERPRINT;
     if (!isLarge(record, keyEnd)) {
-      changes.replaceInline(replaced, record);
+      changes.replace(replaced, record, Place.INLINE, headEnd);
     } else if (tryPatch(record, headEnd)) {
-      changes.replaceWithPatch(replaced, patched);
+      changes.replace(replaced, patched, Place.PATCH, headEnd);
     } else {
-      changes.replaceWithBlob(replaced, record, headEnd);
+      changes.replace(replaced, record, Place.BLOB, headEnd);
     }
   }
 
@@ -197,7 +188,7 @@ public final class InputStore {
 
   /** Returns the digest of the change to the records, wherever their bodies are. */
   public Digest finish() {
-    changes.finish(context.stats());
+    changes.flush().finish(context.stats());
     return change;
   }
 
