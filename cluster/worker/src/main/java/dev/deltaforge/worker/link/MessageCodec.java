@@ -2,16 +2,20 @@ package dev.deltaforge.worker.link;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.store.model.SegmentList;
 import java.io.IOException;
 import java.io.Serializable;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,12 +24,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Encodes what messages mostly hold: records, plain collections, text and numbers. Anything else
- * goes through Java's serialization, which alone took a ninth of a small tick
- * (journal/one-worker.md). The bytes are only for a process of the same protocol. For one message.
+ * Encodes what messages mostly hold: records, the engine's counters, plain collections, text and
+ * numbers. Anything else goes through Java's serialization, which alone took a ninth of a small
+ * tick (journal/one-worker.md). The bytes are only for a process of the same protocol. For one
+ * message.
  */
 final class MessageCodec {
   private enum Tag {
@@ -36,11 +42,14 @@ final class MessageCodec {
     INT,
     LONG,
     DOUBLE,
+    DURATION,
     TEXT,
     BYTES,
     BITS,
+    INTS,
     ENUM,
     RECORD,
+    FIELDS,
     LIST,
     SET,
     MAP,
@@ -51,24 +60,27 @@ final class MessageCodec {
   private static final Tag[] TAGS = Tag.values();
   private static final Map<String, Class<?>> CLASSES = new ConcurrentHashMap<>();
 
+  private static final Pattern PLAIN_COLLECTION =
+      Pattern.compile(
+          "java\\.util\\.(ArrayList|(Linked)?Hash(Map|Set)|ImmutableCollections\\$.*"
+              + "|Collections\\$(Empty|Unmodifiable)(List|Set|Map))");
+
   /** A collection comes back as the mutable one of its kind, in the same order. */
   private static final ClassValue<Tag> TAG_OF =
       new ClassValue<>() {
         @Override
         protected Tag computeValue(Class<?> type) {
-          boolean isPlain =
-              type.getName()
-                  .matches(
-                      "java\\.util\\.(ArrayList|(Linked)?Hash(Map|Set)|ImmutableCollections\\$.*)");
-          if (isPlain) {
+          if (type == SegmentList.class || PLAIN_COLLECTION.matcher(type.getName()).matches()) {
             return List.class.isAssignableFrom(type)
                 ? Tag.LIST
                 : Set.class.isAssignableFrom(type) ? Tag.SET : Tag.MAP;
-          } else if (type.isRecord() && Serializable.class.isAssignableFrom(type)) {
-            boolean replacesItself =
+          } else if (Serializable.class.isAssignableFrom(type)
+              && (type.isRecord() || holdsOnlyFields(type))) {
+            boolean isSpecial =
                 Stream.of(type.getDeclaredMethods())
-                    .anyMatch(it -> it.getName().matches("writeReplace|readResolve"));
-            return replacesItself ? Tag.OTHER : Tag.RECORD;
+                    .anyMatch(
+                        it -> it.getName().matches("writeReplace|readResolve|(read|write)Object"));
+            return isSpecial ? Tag.OTHER : type.isRecord() ? Tag.RECORD : Tag.FIELDS;
           }
           return Map.<Class<?>, Tag>of(
                   Integer.class,
@@ -81,6 +93,10 @@ final class MessageCodec {
                   Tag.TEXT,
                   byte[].class,
                   Tag.BYTES,
+                  Duration.class,
+                  Tag.DURATION,
+                  int[].class,
+                  Tag.INTS,
                   BitSet.class,
                   Tag.BITS)
               .getOrDefault(type, Enum.class.isAssignableFrom(type) ? Tag.ENUM : Tag.OTHER);
@@ -95,12 +111,21 @@ final class MessageCodec {
         protected Layout computeValue(Class<?> type) {
           try {
             List<Field> fields = new ArrayList<>();
-            for (RecordComponent component : type.getRecordComponents()) {
-              fields.add(type.getDeclaredField(component.getName()));
+            Constructor<?> constructor;
+            if (type.isRecord()) {
+              for (RecordComponent component : type.getRecordComponents()) {
+                fields.add(type.getDeclaredField(component.getName()));
+              }
+              constructor =
+                  type.getDeclaredConstructor(
+                      fields.stream().map(Field::getType).toArray(Class<?>[]::new));
+            } else {
+              Stream.of(type.getDeclaredFields())
+                  .filter(it -> (it.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
+                  .sorted(Comparator.comparing(Field::getName))
+                  .forEach(fields::add);
+              constructor = type.getDeclaredConstructor();
             }
-            Constructor<?> constructor =
-                type.getDeclaredConstructor(
-                    fields.stream().map(Field::getType).toArray(Class<?>[]::new));
             fields.forEach(field -> field.setAccessible(true));
             constructor.setAccessible(true);
             return new Layout(fields, constructor);
@@ -154,11 +179,21 @@ final class MessageCodec {
       case BYTES -> writeBytes((byte[]) value);
       case BITS -> writeBytes(((BitSet) value).toByteArray());
       case OTHER -> writeBytes(Serialization.toBytes(value));
+      case DURATION -> {
+        bytes.putLong(((Duration) value).getSeconds());
+        room(Integer.BYTES).putInt(((Duration) value).getNano());
+      }
       case ENUM -> {
         bytes.putInt(((Enum<?>) value).ordinal());
         write(((Enum<?>) value).getDeclaringClass().getName());
       }
-      case RECORD -> {
+      case INTS -> {
+        int[] numbers = (int[]) value;
+        room(Integer.BYTES * (1 + numbers.length)).putInt(numbers.length);
+        bytes.asIntBuffer().put(numbers);
+        bytes.position(bytes.position() + Integer.BYTES * numbers.length);
+      }
+      case RECORD, FIELDS -> {
         write(value.getClass().getName());
         for (Field field : LAYOUTS.get(value.getClass()).fields) {
           write(field.get(value));
@@ -194,6 +229,7 @@ final class MessageCodec {
           case INT -> Integer.valueOf(bytes.getInt());
           case LONG -> Long.valueOf(bytes.getLong());
           case DOUBLE -> Double.valueOf(bytes.getDouble());
+          case DURATION -> Duration.ofSeconds(bytes.getLong(), bytes.getInt());
           case TEXT -> new String(readBytes(), UTF_8);
           case BYTES -> readBytes();
           case BITS -> BitSet.valueOf(readBytes());
@@ -205,6 +241,20 @@ final class MessageCodec {
           case RECORD -> {
             Layout layout = LAYOUTS.get(readClass());
             yield layout.constructor.newInstance(readAll(layout.fields.size()));
+          }
+          case FIELDS -> {
+            Layout layout = LAYOUTS.get(readClass());
+            Object made = layout.constructor.newInstance();
+            for (Field field : layout.fields) {
+              field.set(made, read());
+            }
+            yield made;
+          }
+          case INTS -> {
+            int[] numbers = new int[bytes.getInt()];
+            bytes.asIntBuffer().get(numbers);
+            bytes.position(bytes.position() + Integer.BYTES * numbers.length);
+            yield numbers;
           }
           case LIST -> new ArrayList<>(Arrays.asList(readAll(bytes.getInt())));
           case SET -> new LinkedHashSet<>(Arrays.asList(readAll(bytes.getInt())));
@@ -220,6 +270,13 @@ final class MessageCodec {
       read.add(value);
     }
     return value;
+  }
+
+  /** Returns whether it is one of our classes that count things, such as an operator's results. */
+  private static boolean holdsOnlyFields(Class<?> type) {
+    return type.getName().startsWith("dev.deltaforge.engine.")
+        && type.getSuperclass() == Object.class
+        && Stream.of(type.getDeclaredConstructors()).anyMatch(it -> it.getParameterCount() == 0);
   }
 
   /** Half of a surrogate pair has no form in UTF-8. */
