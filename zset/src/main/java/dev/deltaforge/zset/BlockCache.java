@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -43,6 +44,7 @@ public final class BlockCache {
 
   private final long budgetBytes;
   private final PagePool pages = new PagePool();
+  private final Set<String> filesOfRun = ConcurrentHashMap.newKeySet();
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
 
   // These are guarded by this, which is locked before any entry and never after one.
@@ -101,6 +103,7 @@ public final class BlockCache {
     }
     lastRun = name;
     run++;
+    filesOfRun.clear();
     idle.clear();
     for (Entry entry : bySize.descendingSet().stream().filter(this::isIdle).toList()) {
       if (run - entry.lastUsed > FORGOTTEN_RUNS) {
@@ -131,6 +134,11 @@ public final class BlockCache {
 
   public long budgetBytes() {
     return budgetBytes;
+  }
+
+  /** Returns the files that this run has opened. */
+  Set<String> filesOfRun() {
+    return filesOfRun;
   }
 
   PagePool pages() {

@@ -39,8 +39,7 @@ final class BlockReader {
   }
 
   BlockIndex readRoot() {
-    // The file is opened even if all is cached, so that a run notices at once when state is lost.
-    file();
+    reader.checkPresent(segment.file());
     long start = segment.rootOffset() + segment.rootSize() - segment.bytes();
     return readIndex(start, segment.rootOffset(), segment.rootSize());
   }

@@ -6,6 +6,7 @@ import dev.deltaforge.zset.io.OpenFile;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -32,6 +33,10 @@ public final class SegmentReader implements AutoCloseable {
   private final Map<String, OpenFile> open =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private SegmentCursor spare;
+
+  /** Null unless it is {@link #asPartOfARun}. */
+  private Set<String> present;
+
   private int borrowed;
   private long bytesRead;
   private int mostBufferBytes = Integer.MAX_VALUE;
@@ -113,6 +118,22 @@ public final class SegmentReader implements AutoCloseable {
 
   SegmentCursor cachedProbe(Segment segment) {
     return new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT, cache));
+  }
+
+  /** Has it rely on the run's other tasks for {@link #checkPresent}, and returns it. */
+  public SegmentReader asPartOfARun() {
+    present = cache.budgetBytes() > 0 ? cache.filesOfRun() : null;
+    return this;
+  }
+
+  /** Opens a file even if all of it is cached, so that its loss is noticed at once. */
+  void checkPresent(String path) {
+    if (present == null || !present.contains(path)) {
+      var unused = file(path);
+      if (present != null) {
+        present.add(path);
+      }
+    }
   }
 
   /** Returns a file, which stays open only until this reader is asked for another. */

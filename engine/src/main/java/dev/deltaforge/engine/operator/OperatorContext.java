@@ -40,7 +40,7 @@ public final class OperatorContext {
   private final OperatorStats stats = new OperatorStats();
   private final RowReader in = new RowReader();
   private final TaskMonitor monitor = TaskMonitor.current();
-  private final long[] channelIds;
+  private final Supplier<long[]> channelIds;
   private final List<Runnable> waiting = new ArrayList<>();
   private BackfillScope scope = BackfillScope.ALL;
   private Supplier<Optional<FreshCopy>> freshCopies = Optional::empty;
@@ -59,7 +59,7 @@ public final class OperatorContext {
       ShuffleWriter shuffle,
       Spool spool,
       long memoryBytes,
-      long[] channelIds) {
+      Supplier<long[]> channelIds) {
     this.channelIds = channelIds;
     this.operator = operator;
     this.ownChannel = ownChannel;
@@ -141,7 +141,7 @@ public final class OperatorContext {
 
   /** As {@code Plan.channelIds}. */
   public long[] channelIds() {
-    return channelIds;
+    return channelIds.get();
   }
 
   public BackfillScope scope() {

@@ -106,7 +106,7 @@ record StageTask(
     FileIO target = defersWrites ? deferredWrites.bufferingFiles() : store;
     long memory = context.memoryBytes();
     try (var unused = ContextLoader.set(graph.loader());
-        SegmentReader reader = new SegmentReader(store, cacheOf(context));
+        SegmentReader reader = new SegmentReader(store, cacheOf(context)).asPartOfARun();
         TaskFiles files = new TaskFiles(target, destination, shard(), segmentBytes);
         Spool spool = new Spool(context.scratch(), new AtomicLong(memory / 8))) {
       if (hasExternalEffects() && context.isRetry()) {
@@ -124,7 +124,6 @@ record StageTask(
               stage,
               shuffleReader,
               shardInput.thresholds());
-      long[] channelIds = plan.channelIds();
       Function<Plan.PlanNode, OperatorContext> newContext =
           planNode ->
               new OperatorContext(
@@ -136,7 +135,7 @@ record StageTask(
                       shuffleWriter,
                       spool,
                       memory,
-                      channelIds)
+                      plan::channelIds)
                   .withFreshCopies(() -> freshCopy(graph, planNode.channel()));
       RowMeter meter = new RowMeter(limit, shardInput, shuffleWriter, context::checkWanted);
       List<TaskResult.OfStep> steps =

@@ -134,11 +134,11 @@ public final class LocalStorage implements FolderStorage {
   private boolean put(String path, byte[] content, BooleanSupplier condition) {
     ownership.claim();
     Path target = resolve(path);
-    Path staged = target.resolveSibling("." + UUID.randomUUID());
+    Path staged = OwnPaths.mark(target.resolveSibling("." + UUID.randomUUID()));
     try {
       if (content.length == 0 && ALWAYS.equals(condition)) {
         // A marker needs no staged file, which a rival that empties the folder could take away.
-        ownership.bequeath(Files.createFile(target));
+        ownership.bequeath(Files.createFile(OwnPaths.mark(target)));
       } else {
         try (FileOutputStream out = new FileOutputStream(staged.toFile())) {
           ownership.bequeath(staged);
@@ -149,7 +149,7 @@ public final class LocalStorage implements FolderStorage {
           }
           Files.createLink(target, staged);
         } finally {
-          Files.deleteIfExists(staged);
+          Files.deleteIfExists(OwnPaths.mark(staged));
         }
       }
       syncFolder(target.getParent());
