@@ -4,7 +4,6 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.PartLayout;
-import dev.deltaforge.engine.input.BatchedRecords.Place;
 import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.schema.Schemas;
@@ -41,7 +40,7 @@ public final class InputStore {
   private final Config config;
   private final ZSetCursor rows;
   private final BlobReader bodies;
-  private final BatchedRecords changes;
+  private final RecordWriter changes;
   private final RecordDecoder decoder;
   private final Thresholds.Blobs thresholds;
   private final RowWriter replaced = new RowWriter();
@@ -105,14 +104,13 @@ public final class InputStore {
     decoder = new RecordDecoder(config.schemas.of(input), input.shape(), input.keyShape());
     rows = context.saved(set);
     bodies = config.bodiesOf(input, set, context.reader());
-    var writer =
+    changes =
         new RecordWriter(
             set,
             context.changes(set),
             context.files(),
             InputChange.of(context).blobs,
             () -> config.codecForNewBodies(context.reader().files()));
-    changes = new BatchedRecords(writer);
     thresholds = context.thresholds().blobs();
   }
 
@@ -141,11 +139,11 @@ public final class InputStore {
     change = plusReplacement(change, stored, record, replaced);
     int headEnd = keyEnd + PartLayout.FINGERPRINT;
     if (!isLarge(record, keyEnd)) {
-      changes.replace(replaced, record, Place.INLINE, headEnd);
+      changes.replaceInline(replaced, record);
     } else if (tryPatch(record, headEnd)) {
-      changes.replace(replaced, patched, Place.PATCH, headEnd);
+      changes.replaceWithPatch(replaced, patched);
     } else {
-      changes.replace(replaced, record, Place.BLOB, headEnd);
+      changes.replaceWithBlob(replaced, record, headEnd);
     }
   }
 
@@ -188,7 +186,7 @@ public final class InputStore {
 
   /** Returns the digest of the change to the records, wherever their bodies are. */
   public Digest finish() {
-    changes.flush().finish(context.stats());
+    changes.finish(context.stats());
     return change;
   }
 
