@@ -52,7 +52,7 @@ enum CompactionPolicy {
         .sorted(Comparator.comparingInt(OverlappingSegments::depth).reversed())
         .forEach(
             overlap ->
-                selection.addWithNeighbours(overlap.set(), overlap.tier(thresholds.fanIn())));
+                selection.addWithNeighbours(overlap.set(), overlap.tier(thresholds)));
     empty(new DeadBytes(state).worthEmptying(state, toleratedDeadShare), state, selection);
     overlaps.stream()
         .filter(
@@ -126,10 +126,11 @@ enum CompactionPolicy {
      * none. If these are compacted, both the rewrites of a row and the segments that a lookup reads
      * grow only logarithmically.
      */
-    List<Segment> tier(int fanIn) {
+    List<Segment> tier(Thresholds.Compaction thresholds) {
       int count = 0;
       double lighter = 0;
       for (int i = 0; i < depth(); lighter += segments.get(i++).bytesPerPartition()) {
+        int fanIn = thresholds.fanInFor(lighter);
         if (i + 1 >= fanIn && GROWTH * segments.get(i).bytesPerPartition() <= lighter) {
           count = i + 1;
         }

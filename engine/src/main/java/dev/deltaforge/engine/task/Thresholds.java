@@ -165,6 +165,17 @@ public record Thresholds(
       implements Serializable {
     public static final Compaction DEFAULT =
         new Compaction(16 << 20, 6, 20, 32 << 20, 32 << 20, 0.7, 0.1, 0.5);
+
+    /** Segments are thin if together they have less than this share of a full one a partition. */
+    private static final int THIN_SHARE = 128;
+
+    /**
+     * Returns the fan-in for segments that have so many bytes for each partition. Thin ones add few
+     * blocks to a lookup, so twice as many may wait (journal/two-jvms.md).
+     */
+    public int fanInFor(double bytesPerPartition) {
+      return bytesPerPartition * THIN_SHARE < segmentBytes ? 2 * fanIn : fanIn;
+    }
   }
 
   /**
