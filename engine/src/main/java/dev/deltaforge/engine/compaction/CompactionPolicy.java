@@ -50,9 +50,7 @@ enum CompactionPolicy {
     overlaps.stream()
         .filter(overlap -> overlap.depth() >= leastDepth)
         .sorted(Comparator.comparingInt(OverlappingSegments::depth).reversed())
-        .forEach(
-            overlap ->
-                selection.addWithNeighbours(overlap.set(), overlap.tier(thresholds)));
+        .forEach(overlap -> selection.addWithNeighbours(overlap.set(), overlap.tier(thresholds)));
     empty(new DeadBytes(state).worthEmptying(state, toleratedDeadShare), state, selection);
     overlaps.stream()
         .filter(

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,10 @@ final class ChildProcess {
   /** These would claim a port of the parent's. */
   private static final Pattern NOT_INHERITED =
       Pattern.compile("-agentlib:jdwp.*|-Xrunjdwp.*|-javaagent:.*|-Dcom\\.sun\\.management\\..*");
+
+  // Setting deltaforge.parentOnly: the JVM options, with commas, that a server's worker does not
+  // inherit. The launcher sets it.
+  private static final String PARENT_ONLY = "deltaforge.parentOnly";
 
   private static final int KILLED = 128 + 9;
   private static final Duration TO_END = Duration.ofSeconds(5);
@@ -59,6 +64,8 @@ final class ChildProcess {
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(NOT_INHERITED.asMatchPredicate().negate())
         .forEach(command::add);
+    // Each goes only once, since the operator may have given the same option.
+    Stream.of(System.getProperty(PARENT_ONLY, "").split(",")).forEach(command::remove);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
     var builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
     // Their words are among the arguments already.
