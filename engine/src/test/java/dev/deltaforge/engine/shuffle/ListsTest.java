@@ -2,6 +2,7 @@ package dev.deltaforge.engine.shuffle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.shuffle.ShuffleBlockFormat.ShuffleBlockWriter;
@@ -9,7 +10,6 @@ import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.zset.Cursor;
-import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Partitions;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -87,16 +87,42 @@ class ListsTest {
   @Test
   void theReceiversDigestIsOfTheRowsThatItsStepTook() {
     SortBuffer lists = new SortBuffer(PARTITIONS);
-    packSome(new Random(1), lists);
+    ChannelDigest sent = new ChannelDigest(Optional.of(KEY));
+    packSome(new Random(1), lists)
+        .forEach(
+            (row, weight) -> {
+              RowReader in = new RowReader().reset(row, Partitions.PREFIX);
+              sent.add(list(in.readString(), List.of(in.readString()), weight));
+            });
     try (Spool spool = new Spool(scratch, new AtomicLong())) {
       var reader = new ShuffleReader(List.of(blockOf(lists)), 0, 1 << 20, spool, TINY_BLOCKS);
       var rows = reader.open(0, Optional.of(KEY), Thresholds.Lists.DEFAULT, same -> same);
-      Digest.Sum taken = new Digest.Sum();
-      while (rows.next()) {
-        taken.add(rows.row(), rows.length(), rows.weight());
-      }
-      assertThat(rows.digest()).isEqualTo(taken.digest()).isNotEqualTo(Digest.EMPTY);
+      do {
+        assertThat(rows.digest()).isNotEqualTo(sent.digest());
+      } while (rows.next() && !rows.digest().equals(sent.digest()));
+      assertThat(rows.next()).isFalse();
+      assertThat(rows.digest()).isEqualTo(sent.digest());
     }
+  }
+
+  @Test
+  void aListsDigestChangesWithItsPrefixAndWithAnyLetterOfASuffix() {
+    List<RowList> lists = new ArrayList<>(List.of(list("other", List.of("a"), 1)));
+    for (int length = 1; length < 24; length++) {
+      lists.add(list("site", List.of("a".repeat(length)), 1));
+      for (int at = 0; at < length; at++) {
+        lists.add(list("site", List.of("a".repeat(at) + "b" + "a".repeat(length - at - 1)), 1));
+      }
+    }
+
+    assertThat(lists)
+        .map(
+            list -> {
+              ChannelDigest digest = new ChannelDigest(Optional.of(KEY));
+              digest.add(list);
+              return digest.digest();
+            })
+        .doesNotHaveDuplicates();
   }
 
   @Test
