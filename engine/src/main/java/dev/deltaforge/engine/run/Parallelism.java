@@ -45,6 +45,7 @@ record Parallelism(Runner runner, Shards shards, long expectedBytes) {
   /**
    * Returns the work that the pending lines are likely to cause, in bytes of input. How many of
    * them change a record, and what such a change costs, tend to stay the same from run to run.
+   * Until that is known, even a short line costs a lookup.
    */
   static long forecastBytes(PendingInput pending, State base, Thresholds thresholds) {
     long all = pending.bytes();
@@ -53,7 +54,7 @@ record Parallelism(Runner runner, Shards shards, long expectedBytes) {
         .readFrom(base)
         .filter(any -> all <= most)
         .map(work -> (long) Math.min(most, pending.indexBytes() + work * pending.writtenBytes()))
-        .orElse(all);
+        .orElse(Math.max(all, PendingInput.MARKER_BYTES * pending.lines()));
   }
 
   /**

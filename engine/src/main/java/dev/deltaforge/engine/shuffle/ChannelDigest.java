@@ -76,7 +76,7 @@ final class ChannelDigest {
     int tail = Math.max(0, size - Long.BYTES);
     int surplusBits = Byte.SIZE * (Long.BYTES + tail - size);
     long first = (Words.at(bytes, from) << surplusBits) ^ FIRST_KEY;
-    long last = (Words.at(bytes, from + tail) << surplusBits) ^ (LAST_KEY + size);
+    long last = (Words.at(bytes, from + tail) << surplusBits) ^ (LAST_KEY * size);
     return ((first * last) ^ Math.multiplyHigh(first, last)) << 1 | 1;
   }
 }
