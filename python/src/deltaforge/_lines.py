@@ -10,6 +10,9 @@ from typing import Any
 Row = dict[str, Any]
 # The names and indexes that lead to a value in a record.
 Place = tuple[str | int, ...]
+# The json module writes these as `_json_of` does, in under half the time.
+_PLAIN_TYPES = frozenset({str, int, float, bool, type(None), list, dict})
+_PLAIN = json.JSONEncoder(separators=(",", ":"), allow_nan=False)
 
 
 def parse(text: bytes) -> Row:
@@ -21,6 +24,11 @@ def line_of(record: Mapping[str, Any], is_float: Callable[[Place], bool]) -> byt
     """Asks `is_float` about each NaN or infinity. Elsewhere, as for pandas' missing text, a server must refuse it."""
     if not isinstance(record, Mapping):
         raise TypeError(f"A record must be a dict, not a {type(record).__name__}. Nothing was sent.")
+    if _PLAIN_TYPES.issuperset(map(type, record.values())):
+        try:
+            return _PLAIN.encode(record).encode() + b"\n"
+        except (TypeError, ValueError):
+            pass  # It has a NaN, or a nested value of another type.
     return _json_of(record, is_float, ()).encode() + b"\n"
 
 
