@@ -128,7 +128,7 @@ enum CompactionPolicy {
       int count = 0;
       double lighter = 0;
       for (int i = 0; i < depth(); lighter += segments.get(i++).bytesPerPartition()) {
-        int fanIn = thresholds.fanInFor(lighter);
+        int fanIn = thresholds.fanInFor(lighter, segments.get(depth() - 1).bytesPerPartition());
         if (i + 1 >= fanIn && GROWTH * segments.get(i).bytesPerPartition() <= lighter) {
           count = i + 1;
         }

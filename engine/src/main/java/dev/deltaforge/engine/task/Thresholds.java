@@ -171,10 +171,11 @@ public record Thresholds(
 
     /**
      * Returns the fan-in for segments that have so many bytes for each partition. Thin ones add few
-     * blocks to a lookup, so twice as many may wait (journal/two-jvms.md).
+     * blocks to the lookups in a thick one, so twice as many may wait (journal/two-jvms.md).
      */
-    public int fanInFor(double bytesPerPartition) {
-      return bytesPerPartition * THIN_SHARE < segmentBytes ? 2 * fanIn : fanIn;
+    public int fanInFor(double bytes, double bytesOfHeaviest) {
+      double thin = (double) segmentBytes / THIN_SHARE;
+      return bytes < thin && thin <= bytesOfHeaviest ? 2 * fanIn : fanIn;
     }
   }
 
