@@ -154,6 +154,7 @@
 - [Bags: shuffling a record's small rows together](bags.md) †
 - [Lists, and rankings on bytes](lists.md)
 - [Handling each row less often](rows-less-often.md)
+- [A tick in two JVMs](two-jvms.md)
 - [Narrow rows](narrow-rows.md)
 - [Sorting once, and sharing a sort](sorting-once.md)
 - [A third pass over the tick](tick-overheads.md)
