@@ -18,8 +18,8 @@ public enum Pages {
   MIXED,
 
   /**
-   * Small ones with a new token at each fetch, which the job is told to ignore. The checker accepts
-   * any such token in the kept input.
+   * Pages with a new token at each fetch, which the job is told to ignore. The checker accepts any
+   * such token in the kept input. A third have 17 KB, since a cluster looks up no smaller upload.
    */
   NOISY,
 
@@ -41,7 +41,8 @@ public enum Pages {
     List<Path> all = new ArrayList<>(jars);
     options.add("--pipeline=" + (this == LOOPED ? LoopedJob.CLASS : "webindex"));
     if (this == NOISY) {
-      options.add("--param=noise=ignore");
+      // The parser reads its jar, so a variant counts as another function.
+      options.addAll(List.of("--param=noise=ignore", "--reread=crawl"));
     } else if (this == LOOPED) {
       all.addAll(jars.isEmpty() ? Folders.files(home.resolve("lib/jobs")) : List.of());
       all.add(LoopedJob.jarIn(scratch, home));

@@ -100,6 +100,7 @@ final class Web {
     } else if (pages == Pages.NOISY) {
       // No two contents read alike. A reserved page is named by its line, and so has no token.
       html.append(" content").append(content).append(comment(random, TOKEN_BYTES));
+      html.append(page % 3 == 0 ? "<!--" + ".".repeat(15_000) + "-->" : "");
       html.append(page <= PAGES ? Crawl.noise(ThreadLocalRandom.current().nextLong()) : "");
     }
     return Json.write(Map.of("url", url(page), "html", html.toString())) + "\n";
