@@ -1,5 +1,6 @@
 package dev.deltaforge.api.graph;
 
+import dev.deltaforge.api.codec.Utf8;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import java.util.Optional;
  * Writes down all that a function can see of a row, but for the identity of its objects. Unlike a
  * codec it loses nothing: not an unpaired surrogate, a null, or the bits of a NaN. Not thread-safe.
  *
- * <p>It knows strings, primitives, enums, records, {@link Optional} and the JDK's read-only lists.
+ * <p>It knows texts, primitives, enums, records, {@link Optional} and the JDK's read-only lists.
  * Any other row has no image, since a function could tell whether its mutable parts are shared.
  */
 public final class RowImage {
@@ -50,6 +51,8 @@ public final class RowImage {
       return false;
     } else if (value instanceof String text) {
       return writeText(text);
+    } else if (value instanceof Utf8 text) {
+      return writeUtf8(text);
     }
     RowClass type = RowClass.of(value.getClass());
     if (type.kind() == RowClass.Kind.UNKNOWN
@@ -105,6 +108,16 @@ public final class RowImage {
     }
     text.getChars(0, text.length(), chars, length);
     length += text.length();
+    return true;
+  }
+
+  private boolean writeUtf8(Utf8 text) {
+    int count = (text.length() + 1) / Character.BYTES;
+    if (!writeInt(text.length()) || !makeRoom(count)) {
+      return false;
+    }
+    ByteBuffer.wrap(text.toByteArray(1)).asCharBuffer().get(chars, length, count);
+    length += count;
     return true;
   }
 

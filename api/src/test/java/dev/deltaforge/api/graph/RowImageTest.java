@@ -2,6 +2,7 @@ package dev.deltaforge.api.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.api.codec.Utf8;
 import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -35,6 +36,11 @@ class RowImageTest {
   private static Stream<Object> lookalikes() {
     return Stream.of(
         "1",
+        Utf8.of("1"),
+        Utf8.of("1\0"),
+        Utf8.of("12"),
+        Utf8.of("123"),
+        Utf8.of("124"),
         '1',
         1,
         1L,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.deltaforge.api.codec.Utf8;
+import dev.deltaforge.api.graph.RowImage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,13 @@ class ExtractionTest {
 
     assertThat(Page.parse("http://a.com/", Utf8.of(html)))
         .isEqualTo(ByTheBook.page("http://a.com/", html));
+  }
+
+  @Test
+  void aParsedPageHasAnImageSoThatNoiseSkipsTheLaterMaps() {
+    var page = Page.Parsed.of("http://a.com/", Utf8.of("<p>text <a href=b>link</a>"));
+
+    assertThat(new RowImage().of(page, 4096)).isPresent();
   }
 
   @Test
