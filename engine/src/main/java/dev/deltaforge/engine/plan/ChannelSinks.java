@@ -15,7 +15,6 @@ import dev.deltaforge.engine.operator.reduce.Sum;
 import dev.deltaforge.engine.operator.skew.SkewedKeys;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.function.ToLongFunction;
 
 /** The ends of flows, where an object becomes a row of bytes and is routed to its partition. */
@@ -152,32 +151,24 @@ final class ChannelSinks {
     };
   }
 
-  /** Routes to one side of a join. Without a bucket router, all rows go to their owner. */
+  /** Routes to one side of a join. */
   static <K, S> Sink.Factory<S> joining(
       String step,
       Node.Grouped<K, S> groups,
       Codec<S> rows,
       int side,
       int owner,
-      OptionalInt bucketRouter) {
+      int bucketRouter) {
     return context -> {
       RowWriter out = new RowWriter();
-      JoinRouter router =
-          bucketRouter.isEmpty()
-              ? null
-              : new JoinRouter(context, side, owner, bucketRouter.getAsInt());
+      JoinRouter router = new JoinRouter(context, side, owner, bucketRouter);
       return (row, weight) -> {
         // A join's key is only compared, and never read back.
         groups.keys().write(OperatorContext.begin(out.telling(null)), keyOf(step, groups, row));
         int keyEnd = out.length();
         out.writeLong(side);
         rows.write(out.telling(SavedRecords::check), row);
-        if (router == null) {
-          context.route(out, keyEnd);
-          context.send(owner, out, weight);
-        } else {
-          router.send(out, keyEnd, weight);
-        }
+        router.send(out, keyEnd, weight);
       };
     };
   }

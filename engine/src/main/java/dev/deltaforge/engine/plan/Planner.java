@@ -43,7 +43,6 @@ final class Planner {
   @SuppressWarnings("unchecked") // A class literal has no type arguments.
   private Planner(Graph graph) {
     TotalsRules totals = new TotalsRules(graph);
-    JoinRule joins = new JoinRule();
     strategies =
         List.of(
             strategy("change detection", Input.class, InputRule::plan),
@@ -57,8 +56,8 @@ final class Planner {
             strategy("arbitrary reducer", Node.ReduceWhole.class, ReducerRules::arbitrary),
             new PlanRule("totals as table", totals::planAsTable),
             strategy("totals", Node.Totals.class, totals::plan),
-            strategy("join with skew buckets", Node.Join.class, joins::plan),
-            strategy("semi join with skew buckets", Node.SemiJoin.class, joins::planSemi),
+            strategy("join with skew buckets", Node.Join.class, JoinRule::plan),
+            strategy("semi join with skew buckets", Node.SemiJoin.class, JoinRule::planSemi),
             strategy("zip", Node.Zip.class, ZipRule::plan),
             strategy("loop", Node.Loop.class, LoopRule::plan),
             strategy("saved rows", Node.Saved.class, SavedRule::plan),

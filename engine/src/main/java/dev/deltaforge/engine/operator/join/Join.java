@@ -15,8 +15,6 @@ import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.ZSetCursor;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * A join of any {@link JoinType}, in each key's owning partition. It joins cold keys itself, and
@@ -26,16 +24,9 @@ import java.util.stream.Stream;
  * operator then retracts all the key's results and moves its rows to the buckets, which add the
  * results again. From then on it keeps only a {@link HotKeyStats}, until the key's last row is
  * gone.
- *
- * @param uniqueSides by their tags
  */
 public record Join<T>(
-    String name,
-    JoinType<T> type,
-    Map<Integer, UniqueSide> uniqueSides,
-    int bucketRouter,
-    int bucketJoin,
-    Sink.Factory<T> output)
+    String name, JoinType<T> type, int bucketRouter, int bucketJoin, Sink.Factory<T> output)
     implements Operator {
   @Override
   public Kind kind() {
@@ -44,13 +35,6 @@ public record Join<T>(
 
   @Override
   public List<String> sets() {
-    return Stream.concat(ownedSets().stream(), uniqueSides.values().stream().map(UniqueSide::set))
-        .distinct()
-        .toList();
-  }
-
-  @Override
-  public List<String> ownedSets() {
     return List.of(set(), statsSet());
   }
 
@@ -100,7 +84,6 @@ public record Join<T>(
       this.group = group;
       this.context = context;
       matcher = type.matcher(group, context, set(), output.open(context));
-      uniqueSides.forEach((tag, place) -> matcher.sides().get(tag).becomeUnique(place));
       buckets = new Buckets(context);
       savedStats = context.saved(statsSet());
       costlyRows = HotKeyDetector.fewestRows(context, 0);
@@ -108,13 +91,6 @@ public record Join<T>(
 
     void joinKey() {
       matcher.take(notices.read(group));
-      for (JoinSide<?> side : matcher.sides()) {
-        if (side.isSavedElsewhere()) {
-          for (Cursor rows = side.changedRows(); rows.next(); ) {
-            passedOn.add(rows.row(), rows.length(), rows.weight());
-          }
-        }
-      }
       HotKeyStats before =
           group.in(savedStats).next() ? HotKeyStats.read(group.readValue(savedStats)) : null;
       if (EMPTY_BUCKETS.equals(before) && !notices.any() && matcher.onlyChangesCount()) {
@@ -149,14 +125,12 @@ public record Join<T>(
       if (after.left() < 0 || after.right() < 0) {
         throw OperatorFailures.belowZero();
       }
-      matcher.sides().forEach(side -> distribute(side, before, side.tag() == after.big()));
+      matcher
+          .sides()
+          .forEach(side -> distribute(rowsHere(side, before), side.tag() == after.big()));
       if (before.rows() == 0) {
         matcher.sides().forEach(JoinSide::loseAll);
         joinHere();
-      } else {
-        matcher.sides().stream()
-            .filter(JoinSide::isUnique)
-            .forEach(side -> side.saveTo(context.changes(rowSet)));
       }
       boolean swapped = before.rows() > 0 && before.big() != after.big();
       if (swapped) {
@@ -171,19 +145,17 @@ public record Join<T>(
       return after.rows() == 0 ? null : after;
     }
 
-    /** Once the buckets have rows, what is saved here has cancelled, or is in them already. */
+    /** Once the buckets have rows, what is saved here has cancelled, and is not worth a look. */
     private List<Cursor> rowsHere(JoinSide<?> side, HotKeyStats before) {
       return before.rows() == 0
           ? List.of(side.changedRows(), side.savedRows())
           : List.of(side.changedRows());
     }
 
-    private void distribute(JoinSide<?> side, HotKeyStats before, boolean ofBigSide) {
-      for (Cursor rows : rowsHere(side, before)) {
+    private void distribute(List<Cursor> parts, boolean ofBigSide) {
+      for (Cursor rows : parts) {
         while (rows.next()) {
-          if (!side.isUnique()) {
-            passedOn.add(rows.row(), rows.length(), rows.weight());
-          }
+          passedOn.add(rows.row(), rows.length(), rows.weight());
           buckets.distribute(rows, group.key().length(), ofBigSide, bucketJoin);
         }
       }

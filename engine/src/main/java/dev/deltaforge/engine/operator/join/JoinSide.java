@@ -21,22 +21,13 @@ final class JoinSide<V> {
   private final int tag;
   private final Codec<V> codec;
   private final GroupCursor group;
-  private final OperatorContext context;
+  private final ZSetCursor saved;
   private final RowWriter prefix = new RowWriter();
   private final RowReader in = new RowReader();
   private final MatchingRows rowsBefore;
   private final MatchingRows rowsAfter;
   private final MatchingRows rowsKept;
-  private final RowWriter retagged = new RowWriter();
-  private ZSetCursor saved;
-  private ChangedRows change;
-
-  /** Null unless it is one. */
-  private UniqueSide unique;
-
-  /** What it saves. That is the change, unless it is a unique side after {@link #loseAll}. */
-  private ChangedRows toSave;
-
+  private final ChangedRows change;
   private boolean groupHasRow;
   private long rowsRead;
   private Presence elsewhere = new Presence(false, false);
@@ -55,28 +46,12 @@ final class JoinSide<V> {
     this.tag = tag;
     this.codec = codec;
     this.group = group;
-    this.context = context;
     this.saved = context.saved(set);
     change = new ChangedRows(context);
     rowsBefore = new MatchingRows(this::all, BeforeAfterCursor::before, context::spool);
     rowsAfter = new MatchingRows(this::all, BeforeAfterCursor::after, context::spool);
     rowsKept =
         new MatchingRows(this::all, row -> Math.min(row.before(), row.after()), context::spool);
-  }
-
-  /** Must be called before the first key. */
-  void becomeUnique(UniqueSide place) {
-    unique = place;
-    saved = context.saved(place.set());
-  }
-
-  boolean isUnique() {
-    return unique != null;
-  }
-
-  /** Returns whether another join, or the other side, saves its rows. */
-  boolean isSavedElsewhere() {
-    return unique != null && !unique.isSaver();
   }
 
   /**
@@ -87,7 +62,6 @@ final class JoinSide<V> {
     JoinTags.after(group.key(), tag, prefix);
     groupHasRow = onRow;
     change.fill(new OwnRows());
-    toSave = change;
     rowsRead = 0;
     rowsBefore.reset();
     rowsAfter.reset();
@@ -111,33 +85,16 @@ final class JoinSide<V> {
   }
 
   Cursor savedRows() {
-    Cursor rows = saved.select(asSaved(prefix.bytes(), prefix.length()), prefix.length());
-    return hasOtherTag() ? new Retagged(rows) : rows;
-  }
-
-  private boolean hasOtherTag() {
-    return unique != null && unique.tag() != tag;
-  }
-
-  /** Returns a row, or its start, with the tag that it is saved under. A tag is one byte. */
-  private byte[] asSaved(byte[] row, int length) {
-    if (!hasOtherTag()) {
-      return row;
-    }
-    JoinTags.after(group.key(), unique.tag(), retagged).writeBytes(row, prefix.length(), length);
-    return retagged.bytes();
+    return saved.select(prefix.bytes(), prefix.length());
   }
 
   /** Makes the change the loss of all saved rows. */
   void loseAll() {
-    if (isUnique()) {
-      change = new ChangedRows(context);
-    }
     change.fill(new NegatedCursor(savedRows()));
   }
 
   void saveTo(SetWriter writer) {
-    for (Cursor rows = toSave.cursor(); !isSavedElsewhere() && rows.next(); ) {
+    for (Cursor rows = change.cursor(); rows.next(); ) {
       writer.add(rows);
     }
   }
@@ -176,9 +133,7 @@ final class JoinSide<V> {
    */
   void forEachChanged(ObjLongConsumer<Supplier<V>> action) {
     for (Cursor rows = change.cursor(); rows.next(); ) {
-      if (rows.weight() < 0
-          && saved.weightOf(asSaved(rows.row(), rows.length()), rows.length()) + rows.weight()
-              < 0) {
+      if (rows.weight() < 0 && saved.weightOf(rows.row(), rows.length()) + rows.weight() < 0) {
         throw OperatorFailures.belowZero();
       }
       action.accept(valuesOf(rows), rows.weight());
@@ -222,27 +177,6 @@ final class JoinSide<V> {
 
   private V decode(Cursor row) {
     return codec.read(in.reset(row.row(), prefix.length()));
-  }
-
-  /** Gives the saved rows of a {@link UniqueSide} this side's tag. */
-  private final class Retagged extends Cursor {
-    private final Cursor rows;
-
-    Retagged(Cursor rows) {
-      this.rows = rows;
-    }
-
-    @Override
-    public boolean next() {
-      if (!rows.next()) {
-        return false;
-      }
-      shared = length == 0 ? 0 : rows.shared();
-      extend(0, prefix.bytes(), 0, prefix.length());
-      extend(prefix.length(), rows.row(), prefix.length(), rows.length() - prefix.length());
-      weight = rows.weight();
-      return true;
-    }
   }
 
   /** The group's rows for as long as they carry this side's tag. */
