@@ -14,14 +14,15 @@ Only the job knows which bytes matter, so an input may now declare a function, `
 | **Keep the raw page of each real change** | `verify` and full runs cover the parser. Under one function, the tables equal a rerun's | Another function reads an earlier fetch |
 
 We chose the third. The prototype's write-up had rejected it, since a new parser would silently differ from a rerun. So that change is never silent: it takes `deploy --reread`, and drops the validators, or revisits would confirm the earlier page for ever.
-We have not measured the first and the third side by side.
+We have not measured the first and the third side by side. By the profile, storing the raw pages is under 2% of a noisy day and about 30% of a build, and the prototype's store took 0.42 of the disk.
 
 ## Decisions
 
 - **A noise marker has the kept record's fingerprint,** so runs and clean-up treat it as any marker. It differs only in ending a quarantine, as the whole line would have. Otherwise the tables would depend on what a cache knew.
 - **The cutover fences the batch log.** To check the function on acceptance is not enough, since a writer may stall after the check. `qa/model/noise.pml` has that variant.
 - **The function runs only in a process that can be ended.** A lone server forwards uploads to its child, and has it parse the inbox too. For lines that a server parses by itself, such as a source's, it sends the child or an ingest process only those whose bytes have changed. Parsing tasks have no fingerprints, so a cluster without ingest processes keeps all lines whole.
-- **A changed page is parsed once** on a lone server, whose child keeps the result for the run. A full run never uses those results, and so shows a function that is not pure.
+- **A changed page is parsed once** on a lone server, whose child keeps the result for the run. On a cluster another process maps it, and parses it again for 1% of a noisy day. A full run never uses those results, and so shows a function that is not pure.
+- **Two rare orders of lines still depend on a cache,** and both outcomes are true to what was sent. A quarantine names the kept record, so a later line with that record's very bytes leaves it in force. To let any line end it would have an unchanged poison page stop the runs at each refetch. And a noisy JSON line leaves the kept record its validators from an archive, so a revisit of that very record matches, where it might have been listed for a refetch.
 - **`webindex` declares `Extract`,** and not its parsed page, since real sites put tokens in the fragments of their links.
 
 ## Another Java
@@ -30,3 +31,44 @@ At first a new Java counted as no change. But a function may depend on Java's Un
 
 To put Java's version in the function's hash would record the Java of whoever deploys, and servers change theirs without a deployment. So each version records the platform on which its function ran, and a run on another is refused until a deployment consents.
 The platform also has a number for the API's own classes, which no function's hash covers. It is raised by hand. The state format would be too coarse: most releases raise it, and each consent costs a crawl without revisits.
+
+The hash of a function follows its code only while that uses no reflection and no resources. The parser of `webindex` uses both, so any change to its jars needs consent. The fault campaign showed this, since all its deployments were refused.
+
+## What it costs
+
+Each figure is a share of `d0316ed3`'s core-seconds, for 8,000 generated web pages on 8 cores. Both servers took each batch in turn and had equal digests, and four such pairs ran side by side on a quiet machine. A cell lists all three rounds.
+
+| load | at first (`2bffccfc8`) | now (`2b8266ade`) | core-seconds now | must |
+| --- | --- | --- | --- | --- |
+| a noisy tick of 2,000 pages | 0.71, 0.72, 0.70 | 0.59, 0.59, 0.64 | 2.78, 2.66, 3.17 | 0.6 |
+| a noisy tick of 333 pages | 0.69, 0.67, 0.69 | 0.64, 0.63, 0.61 | 0.65, 0.60, 0.67 | 0.65 |
+| the bytes that either writes | 0.025 | 0.023 to 0.026 | | 0.06 |
+| a realistic tick | 0.80, 0.83, 0.82 | 0.74, 0.75, 0.77 | 3.21, 2.97, 3.34 | 0.75 |
+| a tick of `noisy:50` | | 0.79, 0.85, 0.84 | 5.21, 4.84, 5.41 | |
+| DuckDB's rerun of 4 ticks' pages | | | 19.2, 17.3, 19.3 | |
+
+**The second column also had longer to warm up:** 8 large ticks against 4, and 12 before the realistic ones. Those 8 themselves had shares of 0.67 to 0.70, against 0.77 to 0.84 for the first 4 before. So a part of the gain is the compilers', who work in two JVMs now.
+The medians just meet the musts, and all goals but that for the bytes are missed. Peak memory is 1.07 to 1.27 times the old server's, which misses its limit of 1.1.
+
+`noisy:50` really changes 41% of its pages, and the usual tick 1.6%. The two give 1.3 to 1.5 ms for a noisy fetch and 4.0 to 4.4 ms for a changed one, and a day costs as much as the rerun at 31 to 34% changed. An equal fetch costs 0.7 ms in a quiet recrawl, and about 1.2 ms among noisy ones, where lines are not recognized.
+
+On 8,000 copies of 390 pages saved from the open web, one round at `40023d123` on a crowded machine gave 0.69 for noisy ticks and 0.87 for realistic ones. Its tables equalled those of a rerun in which jsoup parsed every page.
+
+## Following the profile
+
+Alone in a loop, gunzip takes 1.1 to 1.2 ns a byte, JSON 0.6 to 0.7 and the function 1.9. That is 3.7, or 0.27 of the old server. At first we spent 10, so more than half was around those loops.
+The shares below are of a noisy tick's profile on a crowded machine. We timed the changes only together.
+
+| change | what it removes |
+| --- | --- |
+| The function is called on the thread that has read the line. A call that cannot be stopped now fails the upload, whose retry asks for whole lines | about 4%: two wake-ups for each 512 KB, and rows that moved between the cores' caches |
+| Chunks of 6 MiB for 2. While uploads keep the cores busy, each parses its own chunks into one part | about 5%: a new reader, checks, buffers and part for every nine pages |
+| A lone server forwards pieces of up to 512 KB to its child, and fills them | under 2%. The copies remain, at 3 to 4% |
+| A page's text stays in UTF-8 | 14% of the function on saved pages, and 7% on generated ones |
+| Links with a plain scheme such as `sms:` are dropped unresolved | up to 5% of the function on saved pages: Java searched the class path for each |
+| An ingest process on one core starts with its whole heap | 10% of such a process on WARC was full collections, since a chunk overflowed the survivor space |
+
+**What failed.** Gunzip gained nothing from a shorter first copy, from two literals a turn, or even from `Unsafe`: each symbol waits for the one before, and the bounds checks hide behind that. Unescaping JSON by 16 bytes gained a tenth of its loop at best, and needs more padding than kept files have.
+Our first sign of busy cores was that every turn was taken, which almost never held. And keeping the text in UTF-8 silently ended the early cutoff for a job that keeps every byte, since `Utf8` had no image. Only the benchmark showed it, with a share of 1.05, and a test now does.
+
+What is left, besides the three loops: the compilers 13%, the run 10%, and HTTP and forwarding 10%. The goal of 0.4 needs a cheaper function, as by the prototype's sketches, and a native gunzip.
