@@ -115,11 +115,20 @@ class NoisyPagesIT {
   @Test
   void parquetIsReadAsLinesAre() throws IOException {
     String url = serve();
-    fetch(folder, 0, 10, "edited");
-    fetch(folder, 10, PAGES, "first");
-    Cli.json("run", rerun);
+    Path jar = folder.resolve("converter.jar");
+    Jars.labels(
+        jar,
+        """
+        record Page(String url, String html) {}
+        pipeline.output("crawl", pipeline.input(Input.of("pages", Page.class, "url")), "url");""",
+        "");
+    Path converter = folder.resolve("converter");
+    Cli.json("init", converter, "--pipeline=com.example.Labels", "--jar", jar, "--partitions=1");
+    Cli.json("submit", converter, "--input=pages", fetch(folder, 0, 10, "edited"));
+    Cli.json("submit", converter, "--input=pages", fetch(folder, 10, PAGES, "first"));
+    Cli.json("run", converter);
     Path out = folder.resolve("parquet");
-    Cli.json("export", rerun, "--input=crawl", "--format=parquet", "--out", out);
+    Cli.json("export", converter, "--table=crawl", "--format=parquet", "--out", out);
 
     assertThat(noiseOf(url, out.resolve("crawl"))).isEqualTo(PAGES - 10);
     assertTablesEqualTheRerun();
