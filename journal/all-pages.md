@@ -197,6 +197,7 @@
 - [Sources](sources.md)
 - [Kafka as a source](kafka.md)
 - [Lake tables as sources](lake-sources.md)
+- [Views in SQL](sql.md)
 - [The Python client](python-client.md)
 - [Starting a project from the archive](new-project.md)
 - [Sinks and named consumers](sinks.md)

@@ -34,6 +34,18 @@ Kernel's default engine brings 49 MB of Hadoop, and the optional modules share a
 
 A restored log uses its version numbers again, so the position has a digest of the version's files. It is checked once a later version exists.
 
-## Not measured
+## Cost
 
-The tests compare with Spark's own reading. Files on HDFS, and a Delta table in a bucket, have no test yet. The first load's cost against plain Parquet, and that of a small change, have not been measured. The leader plans both snapshots whole, and reads keys on one thread, so look there first.
+Spark wrote 5 million rows of five columns as an Iceberg table of 20 files, and the job was one grouped sum. Each load had a new server on 8 cores of a shared machine. Figures are the server's core-seconds.
+
+| | runs |
+| --- | --- |
+| submitting copies of the files | 78 (the machine was busiest then), 52 |
+| the source's first load | 51, 52 |
+| 0.04% of the rows updated by deletion vectors, in all 20 files | 5.8, 3.0, 2.3, 2.2 |
+
+Two thirds of a warm change go to the source, before the run. It reads every touched file's key column, once to check the keys and once for the deletes, so start there. Delta was not measured.
+
+## Not tested
+
+Files on HDFS, and a Delta table in a bucket.

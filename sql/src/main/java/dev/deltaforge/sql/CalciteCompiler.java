@@ -13,9 +13,9 @@ public final class CalciteCompiler implements SqlCompiler {
   @Override
   public void compile(Path file, Optional<JavaJob> base, Path jar) throws IOException {
     String text = Files.readString(file);
-    var script = new Script(base);
     Statement current = null;
     try {
+      var script = new Script(base);
       for (Statement statement : Statement.allIn(text)) {
         current = statement;
         script.add(statement);

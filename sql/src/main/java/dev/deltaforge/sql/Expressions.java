@@ -29,10 +29,8 @@ record Expressions(Source source, Map<Column, Code> columns) {
   }
 
   Code value(Expr expr) {
-    if (expr instanceof Literal literal) {
-      return literal.java() == null
-          ? Code.nullOf(expr.type())
-          : Code.of(literal.java(), expr.type());
+    if (expr instanceof Literal fixed) {
+      return fixed.java() == null ? Code.nullOf(expr.type()) : Code.of(fixed.java(), expr.type());
     } else if (expr instanceof Call call) {
       return isConstant(call) ? source.constant(call(call)) : call(call);
     } else if (expr instanceof Special special) {

@@ -53,12 +53,8 @@ final class Modules {
     }
     source.member("public record Given(%s) {}".formatted(String.join(", ", declared)));
     source.let("pipeline.include(JavaJob.class)");
-    finish(
-        source,
-        source.let("pipeline.table(%s, Given.class)", Source.quote(name)),
-        fields,
-        values,
-        "");
+    String rows = source.let("pipeline.table(%s, Given.class)", Source.quote(name));
+    finish(source, rows, fields, values, "");
     return fields;
   }
 
@@ -140,9 +136,8 @@ final class Modules {
   /** Ends a module with a map to the rows that it hands on, and then with {@code last}. */
   private void finish(
       Source source, String rows, List<Field> fields, List<Code> values, String last) {
-    RowType row =
-        source.declare(
-            new RowType(source.name + "_row", fields.stream().map(Field::slot).toList()));
+    var row = new RowType(source.name + "_row", fields.stream().map(Field::slot).toList());
+    source.declare(row);
     String name = Source.classOf(source.name);
     String map =
         "var rows = %s.map(%s.class, r -> %s); ".formatted(rows, row.name(), row.make(values));

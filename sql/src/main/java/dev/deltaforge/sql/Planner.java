@@ -4,6 +4,7 @@ import dev.deltaforge.sql.Expr.Column;
 import dev.deltaforge.sql.Plan.Kind;
 import dev.deltaforge.sql.Plan.Order;
 import dev.deltaforge.sql.Plan.Scan;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -218,14 +219,14 @@ final class Planner {
               rows.values().get(by.getFieldIndex()), by.direction.isDescending(), nullsFirst));
     }
     long offset = countIn(sort.offset, 0);
-    long last = offset + countIn(sort.fetch, Long.MAX_VALUE - offset);
+    long last = Math.addExact(offset, countIn(sort.fetch, Long.MAX_VALUE - offset));
     Relation first = rows.ranked("ROW_NUMBER", List.of(), order, rows.values(), last);
     Expr isPast = Exprs.compare(first.last(), ">", Exprs.of(offset));
     return rows.on(Filters.above(first.plan(), offset == 0 ? List.of() : List.of(isPast)));
   }
 
   static long countIn(RexNode count, long absent) {
-    return count == null ? absent : RexLiteral.numberValue(count).longValue();
+    return count == null ? absent : ((BigDecimal) RexLiteral.numberValue(count)).longValueExact();
   }
 
   private static Relation cast(Relation rows, List<Type> types) {

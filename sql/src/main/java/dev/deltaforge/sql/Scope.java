@@ -48,7 +48,7 @@ final class Scope {
     return new Relation(plan, results);
   }
 
-  /** Applies plain conditions, then subqueries, and last what uses an outer query's columns. */
+  /** Applies plain conditions, then semi joins, and last other subqueries and outer columns. */
   Plan filter(RexNode condition) {
     List<RexNode> terms = RexUtil.flattenAnd(List.of(condition));
     List<Expr> plain = new ArrayList<>();
@@ -56,6 +56,7 @@ final class Scope {
         .filter(it -> RexUtil.SubQueryFinder.find(it) == null)
         .forEach(it -> plain.addAll(Exprs.conjuncts(value(it))));
     plan = Filters.apply(plan, Filters.take(plain, plan.columns()));
+    List<RexNode> others = new ArrayList<>();
     for (RexNode term : terms) {
       boolean isNegated = term.isA(SqlKind.NOT);
       RexNode test = isNegated ? ((RexCall) term).getOperands().get(0) : term;
@@ -65,10 +66,10 @@ final class Scope {
           plan = Planner.correlate(isNegated ? Kind.ANTI : Kind.SEMI, plan, rows);
         }
       } else if (RexUtil.SubQueryFinder.find(term) != null) {
-        List<Expr> conditions = Exprs.conjuncts(value(term));
-        plan = Filters.apply(plan, conditions);
+        others.add(term);
       }
     }
+    others.forEach(it -> plain.addAll(Exprs.conjuncts(value(it))));
     return Filters.apply(plan, plain);
   }
 

@@ -3,10 +3,9 @@ package dev.deltaforge.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,48 +16,49 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LogicIT {
   private static final int SAMPLE = 200;
 
-  static List<String> files() {
-    List<String> files = new ArrayList<>();
-    IntStream.rangeClosed(1, 5).forEach(i -> files.add("select" + i + ".test"));
-    Map.of(
-            "random/aggregates",
-            22,
-            "random/expr",
-            18,
-            "random/groupby",
-            13,
-            "random/select",
-            22,
-            "index/between/10",
-            4,
-            "index/commute/10",
-            4,
-            "index/in/10",
-            4,
-            "index/orderby/10",
-            4,
-            "index/random/10",
-            4)
-        .forEach(
-            (folder, count) ->
-                IntStream.range(0, count)
-                    .forEach(i -> files.add(folder + "/slt_good_" + i + ".test")));
-    return files.stream()
-        .sorted()
-        .filter(it -> it.matches(System.getProperty("files", ".*")))
-        .toList();
+  @TempDir Path folder;
+
+  static Stream<String> selects() {
+    return Stream.concat(
+        Stream.of(1, 2, 3, 4, 5).map(i -> "select" + i + ".test"), first(22, "random/select"));
+  }
+
+  static Stream<String> groups() {
+    return Stream.concat(first(22, "random/aggregates"), first(13, "random/groupby"));
+  }
+
+  static Stream<String> expressions() {
+    Stream<String> indexes = Stream.of("between", "commute", "in", "orderby", "random");
+    return Stream.concat(
+        first(18, "random/expr"), indexes.flatMap(it -> first(4, "index/" + it + "/10")));
   }
 
   @ParameterizedTest
-  @MethodSource("files")
-  void noAnswerIsWrong(String file, @TempDir Path folder) throws Exception {
+  @MethodSource
+  void selects(String file) throws Exception {
+    check(file);
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void groups(String file) throws Exception {
+    check(file);
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void expressions(String file) throws Exception {
+    check(file);
+  }
+
+  private static Stream<String> first(int count, String folder) {
+    return IntStream.range(0, count).mapToObj(i -> folder + "/slt_good_" + i + ".test");
+  }
+
+  private void check(String file) throws Exception {
     Map<String, Integer> outcomes = LogicCheck.run(file, SAMPLE, folder);
     outcomes.forEach((outcome, count) -> System.out.println(file + "\t" + count + "\t" + outcome));
-    assertThat(
-            outcomes.entrySet().stream()
-                .filter(it -> it.getKey().startsWith("as "))
-                .mapToInt(Map.Entry::getValue)
-                .sum())
-        .isGreaterThan(SAMPLE * 3 / 4);
+    outcomes.keySet().removeIf(it -> !it.startsWith("as "));
+    assertThat(outcomes.values().stream().mapToInt(it -> it).sum()).isGreaterThan(SAMPLE * 3 / 4);
   }
 }

@@ -3,6 +3,7 @@ package dev.deltaforge.sql.runtime;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.regex.Pattern;
 
 /** SQL's arithmetic. What has no value throws, and so fails the run. */
 public final class Numbers {
@@ -10,6 +11,9 @@ public final class Numbers {
   private static final int MOST_DIGITS = 1000;
 
   private static final MathContext DIGITS_OF_A_DOUBLE = new MathContext(15);
+
+  private static final Pattern NUMBER =
+      Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
 
   private Numbers() {}
 
@@ -52,16 +56,10 @@ public final class Numbers {
   }
 
   public static BigDecimal parse(String text) {
-    BigDecimal number;
-    try {
-      number = text.length() > MOST_DIGITS ? null : new BigDecimal(text.strip());
-    } catch (NumberFormatException e) {
+    if (text.length() > MOST_DIGITS || !NUMBER.matcher(text.strip()).matches()) {
       throw new NumberFormatException("'" + text + "' is no number");
     }
-    if (number == null || Math.abs((long) number.scale()) > MOST_DIGITS) {
-      throw new ArithmeticException("a number in a text has over " + MOST_DIGITS + " digits");
-    }
-    return number;
+    return new BigDecimal(text.strip());
   }
 
   /** Rounds halves away from zero. */
