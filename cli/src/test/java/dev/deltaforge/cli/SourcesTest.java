@@ -284,7 +284,7 @@ class SourcesTest extends SourceCase {
   @Test
   void whatCannotWorkIsRefused() throws IOException {
     run("source", "add", store, "x", "--from", folder).failed(2, "own files");
-    run("source", "add", store, "x", "--from", "queue:x").failed(2, "No module");
+    run("source", "add", store, "x", "--from", "queue:x").failed(2, "No kind of source");
     run("source", "add", store, "x", "--from", "deltaforge:" + store).failed(2, "#TABLE");
     run("source", "add", store, "x", "--from", drop, "--input", "item").failed(2, "items");
     sync(store, "--skip", "--replay").failed(2, "only one");

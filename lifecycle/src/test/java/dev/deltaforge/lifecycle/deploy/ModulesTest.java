@@ -163,7 +163,7 @@ class ModulesTest {
     build();
     sources.remove("K");
 
-    assertThat(redeploy().reason()).contains("was removed");
+    assertThat(redeploy().reason()).contains("that it used is missing");
     assertThat(words.words()).contains("\"false\"");
   }
 
