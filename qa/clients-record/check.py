@@ -160,8 +160,9 @@ class Check:
 def main(record: str) -> int:
     check = Check(record)
     print(check.report())
-    others = [name for _, name, _ in check.log if check.batches[name]["does"] == "lines"][len(check.log) // 2:]
-    hidden = next(name for name in others if not any(it[0].startswith("own/") for it in check.batches[name]["lines"]))
+    # A small batch may be all noise, and a later one may undo it. This one is large, and ends a version that was read.
+    ends = [check.log[check.versions[it["last"]]["input_version"] - 1][1] for it in check.events["changes"]]
+    hidden = next(name for name in reversed(ends) if len(check.batches[name].get("lines", [])) >= 150)
     noticed = sum(map(len, Check(record, hidden).breaches.values())) - sum(map(len, check.breaches.values()))
     print(f"With one batch hidden from the model, {noticed} more checks fail.")
     return 1 if check.breaches or noticed <= 0 else 0
