@@ -16,7 +16,7 @@ Nine machines in three zones run the launcher. Each has a network namespace and 
 - **The job** ignores noise, and has a hot site, a ranking and a loop. It has 4,000 pages of 2 KB, and keeps 100 versions, so clean-up runs too.
 - **Writers** send mostly noise, with edits, deletes, late lines and tied order values. They race on the same keys, send batches twice at once, stage files slowly, and give up on a silent process, whose copy may arrive later.
 - **An operator** quarantines, rolls back, asks for full runs, and deploys other rankings and other functions of the input.
-- **Faults** take whole machines: a worker or the leader dies or freezes, the active NameNode freezes, the leader is split off with two workers or hears none, a link has 256 kbit/s, a disk stalls for 2 s at a time, disks come back old or empty, the leader's zone is lost with its disks, and all power fails.
+- **Faults** take whole machines: a worker or the leader dies or freezes, the active NameNode freezes or hears no worker, the leader is split off with two workers or hears none, a link has 256 kbit/s, a disk stalls for 2 s at a time, disks come back old or empty, the leader's zone is lost with its disks, and all power fails.
 
 The model recomputes every version from scratch, in Python, from the lines as they were sent. An incremental model would be faster, but could share the engine's mistakes. To show that it can fail, the check also runs with one batch hidden from the model.
 
@@ -49,4 +49,23 @@ The model recomputes every version from scratch, in Python, from the lines as th
 
 ## Results
 
-On HDFS, a first run of 13 faults, 2,077 batches and 191 versions broke no promise.
+Every run is listed. Each had 8 cores of a machine whose load was 50 to 480 on 32, and seed 2 shared them between both storages.
+
+| build | storage, seed | faults | batches | versions | lines of noise | reads compared | lost or wrong | other breaches |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the first resident workers, before pairs | HDFS, 1 | 12 | 2,077 | 191 | 100,139 | 34,041 | 0 | none |
+| with pairs | S3, 1 | 11 | 1,851 | 203 | 99,807 | 21,986 | 0 | a client could not start a thread, and never sent its batch |
+| `40023d123` | HDFS, 2 | 13 | 2,247 | 207 | 110,597 | 44,318 | 0 | no version while the active NameNode heard no worker |
+| `40023d123` | S3, 2 | 12 | 1,656 | 134 | 67,849 | 21,039 | 0 | two versions in 335 s after all power failed |
+
+- **An active NameNode that hears no DataNode stayed active,** since it still reached ZooKeeper and the journal. Nothing was accepted for the five minutes of the cut, and all went on by itself afterwards. The fault met it by chance, as the leader shared its machine, so it is now a fault of its own.
+- **The stall after the loss of power** came at a load of over 400, when Spark's executors were given up as silent. We think that they starved, but have not shown it.
+- **The first two runs kept all versions,** and so missed clean-up.
+- **Hiding an arbitrary batch was a poor proof.** Twice no check noticed, as a small batch may be all noise, or be undone. With a large batch that ends a version, 85 and 1,134 checks fail in those records.
+
+## What reading found
+
+- **A small change that fanned out killed two of three workers,** which copied all their output into the heap to push it. No random load had such a record.
+- **A repeat with `--exact` was answered as a duplicate,** and so redacted nothing. It is now refused.
+- **A test that went with its mechanism hid the return of [a fixed bug](bugs/an-expired-debezium-topic-passed-if-first-read-as-plain.md).** Its case was still possible under the new rule.
+- **Fault tests grew looser without an edit.** They struck Spark's workers, which small runs no longer use. They now strike the ingest processes too.

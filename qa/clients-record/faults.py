@@ -47,6 +47,9 @@ class Faults:
     def leader_without_workers(self) -> Strike:
         return self._hearing_only([self._leader()], CONTROL)
 
+    def namenode_without_workers(self) -> Strike:
+        return self._hearing_only([self.cluster.host_of("namenode", "active")], CONTROL)
+
     def slow_link(self) -> Strike:
         [host] = self._workers(1)
         ends = [(f"v{host}", None), ("eth0", host)]
