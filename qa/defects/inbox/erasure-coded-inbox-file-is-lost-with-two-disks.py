@@ -36,7 +36,10 @@ def trial(n, policy):
     time.sleep(1)
     for victim in victims:
         shutil.rmtree(victim["folder"])
-    df("cluster", "up", "c", "--wait", "240")
+    # The erasure-coded original is really lost, and makes the cluster unhealthy until clean-up deletes it.
+    started = attempt("cluster", "up", "c", "--wait", "60" if policy else "240")
+    if started.returncode and not (policy and "/taken-day2/" in started.stderr):
+        broken(started.stderr)
     for _ in range(3):
         status, text = call(SERVERS[0], "POST", "/v1/runs", timeout=150)
         if status == 200:
@@ -53,4 +56,6 @@ time.sleep(8)
 if not until(lambda: json.loads(df("cluster", "status", "c", "--json"))["blocks_short_of_replicas"] == 0, 120):
     broken("HDFS did not recover")
 failure = trial(2, "XOR-2-1-1024k")
+if not failure and not until(lambda: json.loads(df("cluster", "status", "c", "--json"))["healthy"], 120):
+    verdict(True, "the batch is published, but its lost original keeps the cluster unhealthy")
 verdict(failure, f"an acknowledged batch is lost with two disks: {failure[:300]}" if failure else "the batch was published")
