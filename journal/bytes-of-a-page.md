@@ -32,3 +32,17 @@ An idle server cost 25 to 32 core-seconds a day with its child, against 25 to 47
 
 - We expected JNA, which the client loads to look for a file's writers, to add 200 ms to a one-shot `submit`. It adds about 40 ms of 1,700 with the launcher's class archive, and 150 ms once in a JVM without it.
 - We exempted arithmetic helpers from the heap checks in a job's loops, and took that back, since those checks were being removed.
+
+## Later figures
+
+[The work on ignoring noise](ignoring-noise.md#following-the-profile) also changed how every upload is read. These shares of `d0316ed3` are of `2b8266ade`, in three rounds on a quiet machine.
+
+| load | shares | target |
+| --- | --- | --- |
+| a quiet recrawl, the second and third of a server | 1.24, 1.16, 1.02 | 1.05, missed |
+| a warm build, twice a round | 0.88, 0.91; 0.87, 0.90; 0.89, 0.78 | 0.85, missed |
+| a noisy tick, while the early cutoff was broken | 0.97, 1.05, 1.06 | 0.85, missed |
+
+A recrawl is 40% gunzip, and parses few pages. What it pays beyond the old server is the copy of each upload to the child, and a second JVM's compilers. A warm build spends 17% in zstd, and 9% each in gunzip and the parser.
+
+The child's watch on its heap now sleeps until a collection. In one idle minute on a crowded machine, the threads of both JVMs used 19 core-seconds a day against 29, or 11 against 19 without the compilers. That still misses 0.55. Most of the rest is the JVMs' own timers.
