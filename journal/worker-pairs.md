@@ -33,3 +33,20 @@ Inline relays and broadcasts stay. The first serve large incremental runs, and t
 - **Probation never ended** for a machine that was a little slower than its partner, if the partner happened to run the borrowed task first. Its own now comes first.
 
 The first trial had 6 workers and 30,000 pages on 8 cores of an overloaded machine, before early hedges and probation. A warm tick's run took 0.46 s. A killed machine added 1.0 s, its return 1.4 s, a frozen one 5.9 s and a killed leader 2.2 s.
+
+## On 250 workers
+
+With 75 million pages and 250 shards, a lost or frozen worker added up to 0.7 s, a killed leader 1.9 and 2.6 s, and a frozen one 3.9 s. A warm run still took 4.5 to 5 s. Recordings of the leader and of one worker showed why. The gains are estimates from those recordings.
+
+| cost in a run | cause | change |
+| --- | --- | --- |
+| 0.5 s in every map task, which we had taken for its write | All 250 read the one dictionary past their caches, to be sure that the store had it | The leader checks it once |
+| 0.55 s before the first stage | The leader asked where 1,000 small uploads lay | Only uploads of 1 MiB are located |
+| 0.1 s | The leader looked up each of 62,500 pieces in every stage | Once for each group |
+| up to 1 s of a worker's only core, at random | The optimizing compiler, for two fifths of that time on Hadoop and the links | It skips those |
+| about 60 ms between two stages | The leader adds up results, and builds and encodes tasks | None |
+
+A zone's loss started the run again twice. The first time was by design, since some pieces had both their places in that zone. Relays chosen across zones would spare that.
+The second came 80 s later: the run still named owners that spares had replaced, and each new link to one looked sound. A worker that was never heard now fails no task.
+
+**Still open:** a full run of a tiny store starts Spark too, which takes longer than the run. And a record that loops ends each worker that tries it, the hedge's included.

@@ -17,9 +17,10 @@ record ExecutorWorker(Worker worker, LinkListener listener) implements AutoClose
   static ExecutorWorker start(
       ExecutorResources resources, CacheWarmer warmer, byte[] secret, String host, int cores)
       throws IOException {
+    // Spark's tasks may be using all of their share meanwhile.
     TaskHost tasks =
         TaskHost.within(
-            ExecutorResources.TASKS_BYTES,
+            ExecutorResources.TASKS_BYTES / 2,
             resources.files(),
             resources.storage(),
             cores,
