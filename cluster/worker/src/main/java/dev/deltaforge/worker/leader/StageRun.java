@@ -143,18 +143,6 @@ final class StageRun<R extends Serializable> {
     for (Pending task : pending.values()) {
       workerDueFor(task, slowNanos).ifPresent(worker -> launch(task, worker, dispatch));
     }
-    // Both partners run every task of a run, so no timeout is on its path.
-    for (Pending task : pending.values()) {
-      if (task.started == 1
-          && task.tries.size() == 1
-          && workflow.shuffles(stage)
-          && mayRace(task.task)) {
-        workflow.crew.pair(task.task.shard()).stream()
-            .filter(it -> it != task.tries.get(0).worker && it.isFit() && isHeard(it))
-            .findFirst()
-            .ifPresent(partner -> launch(task, partner, dispatch));
-      }
-    }
     dispatch.send();
 
     if (tries.values().stream().anyMatch(it -> isHeard(it.worker))
@@ -349,7 +337,7 @@ final class StageRun<R extends Serializable> {
     end(attempt, /* succeeded= */ true);
     Pending task = pending.get(shard);
     for (Try loser : List.copyOf(task.tries)) {
-      if (loser.number < attempt.number && loser.ageNanos() > LEAST_BEFORE_HEDGE.toNanos()) {
+      if (loser.number < attempt.number) {
         loser.expectWithin(workflow, 0);
       }
       stop(loser);
