@@ -34,6 +34,17 @@ Inline relays and broadcasts stay. The first serve large incremental runs, and t
 
 The first trial had 6 workers and 30,000 pages on 8 cores of an overloaded machine, before early hedges and probation. A warm tick's run took 0.46 s. A killed machine added 1.0 s, its return 1.4 s, a frozen one 5.9 s and a killed leader 2.2 s.
 
+## Both partners run every task
+
+A simulation gave this variant 0.6 s less than hedging on 250 workers, for twice the tasks' CPU time. It is `6a4faeebb`, with its trial `qa/benchmarks/pairs/run`: 16 workers of one core, 130,000 pages, and no HDFS. **The comparison is incomplete.** Each variant finished once, and the second on a machine with five times as much work as cores, so its waits mean nothing. Four further runs timed out under such load.
+
+| | workers' core-seconds in a run | a calm run, s | with a worker frozen in it, s |
+| --- | --- | --- | --- |
+| hedging | 2.7 to 3.0 | 0.28 to 0.35 | 0.48 to 0.67 |
+| both run | 3.7 to 4.1 | 1.9 to 3.8 | 1.7 to 2.5 |
+
+Hedging stays. It leaves the other variant at most a third of a second to gain here, and a tick's core-seconds are over their target already.
+
 ## On 250 workers
 
 With 75 million pages and 250 shards, a lost or frozen worker added up to 0.7 s, a killed leader 1.9 and 2.6 s, and a frozen one 3.9 s. A warm run still took 4.5 to 5 s. Recordings of the leader and of one worker showed why. The gains are estimates from those recordings.
