@@ -155,6 +155,7 @@
 - [Lists, and rankings on bytes](lists.md)
 - [Handling each row less often](rows-less-often.md)
 - [A tick in two JVMs](two-jvms.md)
+- [One saved copy of a join's side](shared-join-sides.md)
 - [Narrow rows](narrow-rows.md)
 - [Sorting once, and sharing a sort](sorting-once.md)
 - [A third pass over the tick](tick-overheads.md)
