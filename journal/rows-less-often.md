@@ -65,4 +65,4 @@ Shards followed the bytes that were mapped, so TPC-H's refresh ran ten stages on
 - **A run that fanned out** is not learned from, or the next small change would take every shard.
 
 Not built: one segment for each set in a small run on several shards. It needs one more stage after the last, and might win back some of TPC-H's extra CPU time.
-Also not built: resident state, lazier compaction, and joins that share a saved side.
+[A later pass](two-jvms.md) covers resident state and lazier compaction, and [another page](shared-join-sides.md) joins that share a saved side.
