@@ -32,6 +32,7 @@ public final class NameNode extends Program {
   public static final String ACTIVE = "active";
 
   private static final Logger LOG = LoggerFactory.getLogger(NameNode.class);
+  private static final int DEAF_AFTER_SECONDS = 10;
   private static final String MAIN = "org.apache.hadoop.hdfs.server.namenode.NameNode";
 
   public NameNode(ClusterFolder cluster, Daemon daemon) {
@@ -84,7 +85,29 @@ public final class NameNode extends Program {
         return Optional.of(journal + " is back");
       }
     }
+    if (isActiveAndDeaf()) {
+      for (Daemon other : cluster.topology().of(Role.NAMENODE)) {
+        if (!other.equals(daemon) && new NameNode(cluster, other).heardDataNodes() > 0) {
+          return Optional.of("it hears no DataNode, and %s does".formatted(other));
+        }
+      }
+    }
     return Optional.empty();
+  }
+
+  /** Its failover controller calls it healthy, and so would leave it active for good. */
+  private boolean isActiveAndDeaf() throws IOException {
+    if (heardDataNodes() > 0 || !state().equals(ACTIVE)) {
+      return false;
+    }
+    JsonNode live = Probe.parse(attribute("NameNodeInfo", "LiveNodes"));
+    return live.isEmpty()
+        ? attribute("FSNamesystemState", "NumDeadDataNodes").asInt() > 0
+        : live.findValues("lastContact").stream().allMatch(it -> it.asInt() >= DEAF_AFTER_SECONDS);
+  }
+
+  private int heardDataNodes() throws IOException {
+    return liveDataNodes() - attribute("FSNamesystemState", "NumStaleDataNodes").asInt();
   }
 
   /** Tells it of new and retired workers, without a restart. */
