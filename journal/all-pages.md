@@ -133,6 +133,8 @@
 - [Workers as full as Kestrel's](dense-workers.md)
 - [A frozen DataNode](frozen-datanodes.md)
 - [Slow and frozen machines](slow-machines.md)
+- [Writing past a lost zone](lost-zone.md)
+- [A shorter path for a tick](shorter-path.md)
 - [A burst on uneven servers](uneven-servers.md)
 - [Lookups on a cold cache waited for one round trip each](cold-lookups.md)
 - [A cluster that never rests](sustained.md)

@@ -15,7 +15,7 @@ Reads remembered a slow DataNode, but writes did not. A hedged write could even 
 | A replaced leader's uploads are not waited for | It counted as live for 3 s |
 | The seal is looked for beside a read of the newest version | Before it, the look cost two round trips to the NameNode. It still makes those calls, and we did not time this |
 
-## Measurements
+## Measurements on Spark
 
 Three clusters of each took turns on a quiet machine of 32 cores, with one fault of each kind in each. A fault took a whole machine. The command was
 `ticks --pages 100000 --slots 48 --warmups 5 --ticks 3 --reads 0 --trials 1 --recovery 1 --failures worker_frozen,leader_frozen`, which has the usual tick on a quarter of the pages.
@@ -32,6 +32,8 @@ The slow link was tried once on each, with six workers on six cores of a very bu
 **So the target of twice a calm tick is still missed.** Tasks still go to the slow machine, and uploads took 5 to 6 s in each tick, for a reason that we have not traced.
 A lost zone added 5.2 s there, and ticks took up to 20 s more while its empty disks were filled.
 
+## On resident workers
+
 ## Options that lost, and mistakes
 
 - **Hadoop's detection of slow DataNodes** would tell all processes at once. As we understand it, it needs ten DataNodes and many samples, and reports only now and then. We did not try it.
@@ -40,4 +42,3 @@ A lost zone added 5.2 s there, and ticks took up to 20 s more while its empty di
 - **Asking only for the two zones that a file needs** let a needless hedge cost a file its third zone. Avoidance now gives way to every zone. This and the fix before it came after the measurements.
 - **Eight attempts, but only five failures,** could give up while later attempts still ran.
 - **A leader that looked for challenges sooner only when it heard nobody** lost the lead when it heard the followers, and they did not hear it. They now tell it so.
-- **Fewer stages before the map, and finishing the maps' file later,** are not built. On 16 workers the three stages before the map take 0.18 s together, and the second needs a worker that outlives its task.
