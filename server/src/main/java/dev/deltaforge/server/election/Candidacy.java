@@ -232,7 +232,13 @@ final class Candidacy {
     return (isUnheardByAll() ? TIME_TO_ANSWER_IF_UNHEARD : TIME_TO_ANSWER)
         .plus(graceForWork())
         .plus(sharesOutage ? RECOVERY : Duration.ZERO)
-        .plus(terms.hasJustLost() ? RELUCTANCE : Duration.ZERO);
+        .plus(terms.hasJustLost() && !leaderHasPublished() ? RELUCTANCE : Duration.ZERO);
+  }
+
+  /** Leaders that each publish a version may take turns, since work then goes on. */
+  private boolean leaderHasPublished() {
+    long term = terms.current();
+    return peers.winnerOf(term).filter(it -> it.status().lastPublishedIn() == term).isPresent();
   }
 
   /**

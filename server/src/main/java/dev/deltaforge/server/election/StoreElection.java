@@ -60,6 +60,7 @@ public final class StoreElection implements Election {
   private volatile Supplier<Leader> leaders;
   private volatile Runnable listener = () -> {};
   private volatile Activity announced = Activity.NONE;
+  private volatile long lastPublishedIn;
   private volatile boolean closed;
   private boolean hasWithdrawn;
 
@@ -178,6 +179,7 @@ public final class StoreElection implements Election {
 
   @Override
   public void published() {
+    lastPublishedIn = terms.own().term();
     tellOthers();
   }
 
@@ -308,6 +310,7 @@ public final class StoreElection implements Election {
           news.get(),
           terms.current(),
           own.term(),
+          lastPublishedIn,
           lacksStorage,
           candidacy != null && candidacy.missesLeader(),
           terms.hasJustLost(),
