@@ -34,6 +34,32 @@ A lost zone added 5.2 s there, and ticks took up to 20 s more while its empty di
 
 ## On resident workers
 
+One cluster ran `ticks --ticks 6 --reads 0 --trials 5 --recovery 1` at `14ed25345` on a quiet machine of 32 cores, with 400,000 pages and five faults of each kind. Its time ran out before the lost zone and the final `verify`, but every run found exactly the changed pages.
+
+| median (least to most) | measured | target |
+| --- | --- | --- |
+| freshness, s | 0.96 (0.88 to 1.27) | 0.8 of release 0.3.1's: **not measured side by side** |
+| a tick's core-seconds | 14.0 (12.8 to 22.7) | those of 0.3.1: **not measured side by side** |
+| the first tick, times a warm one | 1.83, once | 2 |
+| extra s: a worker is killed | 0.34 (0.27 to 0.81) | 1.5 |
+| it comes back | 1.45 (0.86 to **1.77**) | 1.5 |
+| a worker is frozen | 0.72 (0.66 to 1.07); 1.41 before hedges took pieces from their makers | 1.5 |
+| it wakes | 0.13 (0.01 to 0.21) | 1.5 |
+| the leader is killed | 1.33 (0.31 to 1.71) | 2 |
+| the leader is frozen | 2.76 (2.20 to **11.94**) | 3 |
+| a stalling disk, times a calm tick: its first tick | **2.22** (1.96 to 2.45) | 2 |
+| and the next | 1.93 (1.84 to **2.09**) | 2 |
+
+Two of the frozen leaders cost over 10 s, because both followers had lately lost the lead, and such a server waits longer. That wait guards against leaders that take turns without publishing, so it now ends once the successor has published.
+Afterwards five frozen leaders added 1.89 s (1.62 to **4.00**) on a very busy machine.
+
+The rest was measured on 100,000 pages, or less well:
+
+- **A lost zone** added 2.7 s on the quiet machine, once, and with [the first of its fixes](lost-zone.md). The target is 5.
+- **A slow link** could not be made on the quiet machine. On the busy one, five trials gave **3.28** times a calm tick at first (2.66 to 3.31), and 1.58 in the next (1.48 to 1.89).
+  The first tick pays in turn for the owner of fingerprints, each writer's hedge, the client's patience and the task's hedge, since each process learns of the slow machine by itself. To pass that news through the leader is the next thing to try.
+- **Reads** with `at_least` had a p99 of **33 ms** on the quiet machine, against a target of 10. The readers' process also generated the ticks then, on all cores. It no longer does, but we have no quiet measurement since.
+
 ## Options that lost, and mistakes
 
 - **Hadoop's detection of slow DataNodes** would tell all processes at once. As we understand it, it needs ten DataNodes and many samples, and reports only now and then. We did not try it.
