@@ -43,6 +43,8 @@ An idle server cost 25 to 32 core-seconds a day with its child, against 25 to 47
 | a warm build, twice a round | 0.88, 0.91; 0.87, 0.90; 0.89, 0.78 | 0.85, missed |
 | a noisy tick, while the early cutoff was broken | 0.97, 1.05, 1.06 | 0.85, missed |
 
+At `77dbccb46`, with the cutoff mended and [the two JVMs' own options](two-jvms.md), four pairs of servers ran side by side once. A noisy tick had shares of 0.91, 0.87, 0.90 and 0.91, a recrawl 1.07, 1.08, 1.09 and 1.00, and a build in a new JVM 0.76 to 0.83. So the first two still miss their targets.
+
 A recrawl is 40% gunzip, and parses few pages. What it pays beyond the old server is the copy of each upload to the child, and a second JVM's compilers. A warm build spends 17% in zstd, and 9% each in gunzip and the parser.
 
 The child's watch on its heap now sleeps until a collection. In one idle minute on a crowded machine, the threads of both JVMs used 19 core-seconds a day against 29, or 11 against 19 without the compilers. That still misses 0.55. Most of the rest is the JVMs' own timers.
