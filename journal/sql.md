@@ -22,7 +22,7 @@ SQL's `COUNT(*)` of no rows is a row. The prototype needed an extra input for th
 ## Rules where dialects differ
 
 - **What has no value fails the run.** A null would hide a mistake. We feared that a join would evaluate pairs that never exist together, but it does not, and a test holds that.
-- **Only a written cast rounds.** Calcite adds casts of its own. One that could lose digits, or parse a column, is refused. `+text_column`, which SQLite allows, had failed whole runs.
+- **Only a written cast rounds.** Calcite adds casts of its own. One that could lose digits, or parse a column, is refused. Such parsing had failed whole runs of sqllogictest.
 - **An alias that hides a column is refused** in an ORDER BY expression or QUALIFY. Calcite takes the alias and DuckDB the column, and we gave other rows than DuckDB until a test asked.
 - **Ties are broken by the other columns,** and a LIMIT without ORDER BY is refused.
 
@@ -36,4 +36,5 @@ The first version had 4,700 lines, and is commit c93505981. It also passed its t
 
 - Half of a small refresh is outside its tasks: six uploads, compaction, and compiling.
 - Of the tasks, query 22 is dearest. It compares customers with an average, so each change pairs all of them again. A join on ranges would mend that.
+- At scale 0.2, a module for each view cost 70 core-seconds against 63 for one module in a build, and 39 against 31 in a full run (one run each).
 - An edit of one view costs half a full run, since the backfill runs every view's maps of the inputs that it reads, in newly loaded classes.

@@ -33,7 +33,15 @@ import org.apache.calcite.sql.SqlKind;
 /** Turns Calcite's unoptimized tree for one query into steps that the public API has. */
 final class Planner {
   private static final Map<String, String> OTHER_STEPS =
-      Map.of("RepeatUnion", "WITH RECURSIVE", "Sample", "TABLESAMPLE", "Correlate", "LATERAL");
+      Map.of(
+          "RepeatUnion",
+          "WITH RECURSIVE",
+          "Sample",
+          "TABLESAMPLE",
+          "Correlate",
+          "LATERAL",
+          "Values",
+          "A HAVING that compares with NULL");
 
   private final Map<CorrelationId, OuterRow> outerRows = new HashMap<>();
 
