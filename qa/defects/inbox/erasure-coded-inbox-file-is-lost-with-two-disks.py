@@ -38,7 +38,7 @@ def trial(n, policy):
         shutil.rmtree(victim["folder"])
     # The erasure-coded original is really lost, and makes the cluster unhealthy until clean-up deletes it.
     started = attempt("cluster", "up", "c", "--wait", "60" if policy else "240")
-    if started.returncode and not (policy and "/taken-day2/" in started.stderr):
+    if started.returncode and not (policy and "-day2/part.jsonl. Bring" in started.stderr):
         broken(started.stderr)
     for _ in range(3):
         status, text = call(SERVERS[0], "POST", "/v1/runs", timeout=150)
