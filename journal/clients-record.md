@@ -57,9 +57,12 @@ Every run is listed. Each had 8 cores of a machine whose load was 50 to 480 on 3
 | with pairs | S3, 1 | 11 | 1,851 | 203 | 99,807 | 21,986 | 0 | a client could not start a thread, and never sent its batch |
 | `40023d123` | HDFS, 2 | 13 | 2,247 | 207 | 110,597 | 44,318 | 0 | no version while the active NameNode heard no worker |
 | `40023d123` | S3, 2 | 12 | 1,656 | 134 | 67,849 | 21,039 | 0 | two versions in 335 s after all power failed |
+| `a2af88909` with the NameNode's restart | HDFS, 2 | 8 | 1,206 | 113 | 58,693 | 17,178 | 0 | none |
+| the same | S3, 2 | 10 | 1,106 | 96 | 56,803 | 12,964 | 0 | none |
 
-- **An active NameNode that hears no DataNode stayed active,** since it still reached ZooKeeper and the journal. Nothing was accepted for the five minutes of the cut, and all went on by itself afterwards. The fault met it by chance, as the leader shared its machine, so it is now a fault of its own.
-- **The stall after the loss of power** came at a load of over 400, when Spark's executors were given up as silent. We think that they starved, but have not shown it.
+- **An active NameNode that hears no DataNode stayed active,** since it still reached ZooKeeper and the journal. Nothing was accepted for the five minutes of the cut, and all went on by itself afterwards. The fault met it by chance, as the leader shared its machine, so it is now a fault of its own. The launcher now restarts such a NameNode, and ten more batches then took 40 s.
+- **The stall after the loss of power** came at a load of over 400, when Spark's executors were given up as silent. We think that they starved, but have not shown it. In the last run, at a load of about 150, the same fault took 76 s.
+- **The last two runs had only some of the faults,** for lack of time. On HDFS they lacked a dead leader, a frozen worker or NameNode, a leader without workers, empty disks and the loss of all power. On S3 they lacked a dead worker and a frozen leader.
 - **The first two runs kept all versions,** and so missed clean-up.
 - **Hiding an arbitrary batch was a poor proof.** Twice no check noticed, as a small batch may be all noise, or be undone. With a large batch that ends a version, 85 and 1,134 checks fail in those records.
 
