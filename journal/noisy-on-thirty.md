@@ -5,3 +5,25 @@
 1. What does a GB of noisy pages cost all daemons, when each worker has one core and takes Kestrel's 11 GB, in WARC and in JSON Lines?
 2. Do the backlog and the disks level off in half an hour without a pause, with caches of 6% of the store?
 3. Is a zone's loss with its disks harmless under that load, also while HDFS copies blocks?
+
+## The trial
+
+[The scale page](../docs/reference/scale.md#four-billion-pages-an-estimate) has the method. Each sender offered 0.96 GB every 24 s, which is 40 MB a second for each worker. We chose that from a rehearsal on six workers, which had cost 27 core-seconds a GB while cold. **It was too much,** since the tunnels take over a third of a worker's only core.
+
+| versions | minutes | GB | of the lines, changed in a run | a run, s | core-s a GB | disks, GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 and 3, cold | 0 to 2 | 70 | 4.2% | 31 to 37 | 27 | 85 |
+| 4 to 9 | 2 to 8 | 403 | 2.2% | 28 to 41 | 13.9 | 90 |
+| 10 to 13 | 8 to 17 | 381 | 6.2% | 53 to 162 | 25 | 103 |
+| 14 to 17 | 17 to 26 | 548 | 9.1% | 103 to 112 | 17 | 107 |
+
+1. **A GB costs 14 core-seconds** while the workers keep up: 9.8 in the workers, 1.8 in DataNodes, 1.3 in servers and 1.0 in the control daemons. The whole trial cost 18.8.
+   Loads 25 to 36 were in WARC. By then the senders had drifted twenty loads apart, so **WARC has no figure of its own.**
+2. **Neither the disks nor the backlog levelled off.** Freshness settled at four to five minutes, but the senders fell ever further behind their timetable. The disks grew by 1.6% of the bytes sent, in three replicas. The default keeps an hour of versions, so half an hour could not have shown a level.
+
+### Overload feeds itself
+
+Only 2% of the pages change visibly, yet up to 12% reached the runs. Those runs grew past the limit of the resident workers, and went to Spark, whose cold executors took another 5 to 16 core-seconds a GB.
+
+We see two causes, and have not told them apart. A busy owner of fingerprints does not answer in time, and the line is then kept whole; the leader's log has that message. And this small store was refetched every 96 s, so a page was often fetched again before its change had been published. A daily crawl would meet only the first.
+The next trial should offer 25 MB a second, keep fewer versions, and count the lookups that time out.

@@ -11,7 +11,7 @@ A rehearsal on a dozen machines comes first, so that the scripts need no help.
 | --- | --- | --- |
 | the build's run | 246 s | 250 s |
 | tick 1; ticks 2 to 5 | 53; 22, 15, 19, 12 | 23.7; 11.6, 8.8, 8.8, 9.7 |
-| warm ticks | 7.6 to 8.5 | 6.9 to 8.3; median 7.5 |
+| warm ticks | 7.6 to 8.5 | 6.9 to 8.3, about 7.5 in the middle |
 | their core-seconds | 269 to 325 | 325 to 600, falling as the compilers finish |
 | worker killed; frozen | +5, +15; +15, +20 | 0.0, +0.1; +0.7, +0.2 |
 | leader killed; frozen | +14 to 16; +9 | +1.9, +2.6; +3.9 |
@@ -44,3 +44,23 @@ Uploads take 1.9 s, the run 4.5 to 5, and the pause, the commit's notice and the
 | last reducers | 0.72 | 0.2 | 0.04 |
 
 The map and the last stage wait for HDFS, where each task writes one file. Every stage costs 0.2 s even if its slowest task takes 0.03. Tasks use 59 core-seconds of the workers' 230, and the optimizing compiler took a third of one worker's CPU time over the whole run.
+
+## The second run
+
+Its question: do the new placement, the warm-up beside the build, and a cheaper leader mend those misses? It had the same shape on other machines. The changes ran only together, and once, so some of the gain may be the machines'.
+
+| | first run | second run | must |
+| --- | --- | --- | --- |
+| warm freshness, s | 6.9 to 8.3 | 5.5 to 6.4 | 6 |
+| a warm tick's core-seconds | 325 to 600 | 313 to 391 | 300 |
+| the first tick, times a warm one | 3.2 | 2.2 | 3 |
+| a zone is lost, extra s | 112 | 6.5 | 10 |
+| the worst tick while HDFS copies, extra s | | 27 | |
+| p99 of reads during a run, ms | 19 to 100 | 15 to 100 | 20 |
+| the build's run, s | 250 | 250 | 210 |
+
+## Next
+
+- **HDFS copies a lost zone's blocks at full speed,** a minute after the loss. DataNodes then took 663 core-seconds of one tick, against 55. A bound on that would trade the ticks' freshness against the time with two replicas.
+- **The build** has not moved. Its map and first reducers take 170 s of the 250, and fetching the records 34 to 44.
+- **Reads** are slowest during a run. Their cause was not traced.

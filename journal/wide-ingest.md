@@ -22,7 +22,7 @@ The changes in the table were measured only together, and on no more than 30 wor
 
 ## The answer
 
-[The figures](../docs/reference/scale.md#four-billion-pages-an-estimate) are of `ea18401c`'s uploads. In the first pass of both trials, the runs found exactly the pages that the generator had changed: 10,954 and 41,783.
+[The figures](#the-figures-of-both-trials) are of `ea18401c`'s uploads. In the first pass of both trials, the runs found exactly the pages that the generator had changed: 10,954 and 41,783.
 **Six minutes were met, and the goal of two was not. On 30 workers each had 0.72 of the throughput on 8, where we wanted 0.8.**
 The Python client chose processes at random, so each got the same share, for which the fastest used 26 core-s and the slowest 99. The 30 were also slower on average.
 The client now takes the quicker of two random processes. The same files then took 220 s, which is 0.98, but the JVMs were warm by then and the 8 did not run again. So that does not show the target to be met.
@@ -65,3 +65,17 @@ Two of the eight executors crashed 9 s after their start. Their class archive ha
 The archive now leaves those classes out. A small agent reproduces the crash, and is now a test.
 
 The archive of `./deltaforge` does not have the fault. Its one generated `Species` class is listed as unregistered, so Java generates it anew. An agent with a transformer asked for all 6,119 names in that archive, and a demo then ran to its end.
+
+## The figures of both trials
+
+A crawl that refetches 4 billion web pages a day sends 13 TB every half hour, or 11 GB for each of 1,200 workers. We gave that share to workers of 1 core and 4 GiB, as three recrawls of 23,000 [generated web pages](../docs/reference/corpus.md) each, with 2% changed.
+DataNodes, senders and servers had machines of their own. `verify` agreed on all four tables at the end of both trials. Each column is one run, with the uploads of `ea18401c`, on virtual machines that differed in speed up to threefold.
+
+| | 8 workers | 30 workers | those 30, warm, with a client that spares slow ones |
+| --- | --- | --- | --- |
+| seconds to take in and publish 11.5 GB each | 216 | 300 | 220 |
+| core-s a GB: workers' machines, with their network's tunnels | 12.3 | 15.8 | 12.0 |
+| of those, ingest processes; executors | 5.9; 2.9 | 7.2; 3.3 | 5.7; 1.9 |
+| DataNodes | 1.5 | 1.1 | 1.1 |
+| servers | 0.9 | 0.6 | 0.3 |
+| NameNodes and JournalNodes | 1.4 | 0.8 | 0.6 |
