@@ -48,4 +48,4 @@ Two thirds of a warm change go to the source, before the run. It reads every tou
 
 ## Not tested
 
-Files on HDFS, and a Delta table in a bucket. Of the comparisons over 300 commits, only `IcebergSourceIT` has run to its end. `DeltaSourceIT` and `LakeSourcesOnAClusterIT` ran out of time on an overloaded machine, without a difference until then.
+Files on HDFS, and a Delta table in a bucket. Of the comparisons over 300 commits, only those of Iceberg have run to their end, with and without kills. Those of Delta ran out of time on an overloaded machine, without a difference until then.
