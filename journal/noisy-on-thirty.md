@@ -27,3 +27,9 @@ Only 2% of the pages change visibly, yet up to 12% reached the runs. Those runs 
 
 We see two causes, and have not told them apart. A busy owner of fingerprints does not answer in time, and the line is then kept whole; the leader's log has that message. And this small store was refetched every 96 s, so a page was often fetched again before its change had been published. A daily crawl would meet only the first.
 The next trial should offer 25 MB a second, keep fewer versions, and count the lookups that time out.
+
+### The lost zone
+
+After 28 minutes, under that overload, we destroyed a zone: ten workers, a control machine, and the leader. This build lacked [the final placement of blocks](resident-on-250.md#a-lost-zone-stalled-the-namenode).
+Another server led after about 3 s, and had written to the batch log 2 s later. The next version took 297 s, against 108 before, on two thirds of the workers and beside HDFS's copying. No full run was needed.
+We stopped the senders after three and a half minutes, and all 7,272 accepted batches were published five minutes later.
