@@ -32,4 +32,4 @@ The next trial should offer 25 MB a second, keep fewer versions, and count the l
 
 After 28 minutes, under that overload, we destroyed a zone: ten workers, a control machine, and the leader. This build lacked [the final placement of blocks](resident-on-250.md#a-lost-zone-stalled-the-namenode).
 Another server led after about 3 s, and had written to the batch log 2 s later. The next version took 297 s, against 108 before, on two thirds of the workers and beside HDFS's copying. No full run was needed.
-We stopped the senders after three and a half minutes, and all 7,272 accepted batches were published five minutes later.
+We stopped the senders after three and a half minutes, and all 7,272 accepted batches were published five minutes later. `verify` then agreed on all four tables.
