@@ -68,25 +68,6 @@ class SqlJobTest {
     }
   }
 
-  /** Nobody can say what its function uses, so any other jar counts as another function. */
-  public static final class Reflects implements Job {
-    record Note(long id, String type) {}
-
-    @Override
-    public void define(Pipeline pipeline) {
-      var notes = Input.of("notes", Note.class, "id").readAs(Note.class, Reflects::read);
-      pipeline.output("kept", pipeline.input(notes), "id");
-    }
-
-    private static Note read(Note note) {
-      try {
-        return new Note(note.id, Class.forName(note.type).getSimpleName());
-      } catch (ClassNotFoundException e) {
-        throw new IllegalArgumentException(e);
-      }
-    }
-  }
-
   @BeforeEach
   void open() throws IOException {
     store = new SqlStore(folder);
@@ -141,7 +122,11 @@ class SqlJobTest {
 
   @Test
   void aViewOfAJavaJobsTableIsAddedWithoutMappingItsInput() throws IOException {
-    Path jar = jarOf("parcels.jar", "dev");
+    Path jar = folder.resolve("parcels.jar");
+    String classes = Parcels.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+    ToolProvider.findFirst("jar")
+        .orElseThrow()
+        .run(System.out, System.err, "cfM", jar.toString(), "-C", classes, "dev");
     Optional<String> name = Optional.of(Parcels.class.getName());
     store.deploy(new Deployer(name.get(), List.of(jar), Map.of()));
     String id = new UUID(0, 7).toString();
@@ -238,32 +223,6 @@ class SqlJobTest {
 
       assertThat(store.lines("v")).containsExactly("{\"n\":%d}".formatted(a == 1 ? -6 : 6));
     }
-  }
-
-  @Test
-  void anEditOfTheSqlIsNoChangeOfAJavaJobsFunctionsButAnotherJarIs() throws IOException {
-    List<Path> jars = List.of(jarOf("job.jar", "dev"));
-    Optional<String> name = Optional.of(Reflects.class.getName());
-    String sql = "CREATE MATERIALIZED VIEW v AS SELECT type FROM kept";
-    store.deploy(store.candidate(sql, name, jars));
-    store.submit("notes", "{\"id\":1,\"type\":\"java.lang.Long\"}");
-    store.run(Mode.AUTO);
-
-    store.deploy(store.candidate(sql + " WHERE id = 1", name, jars));
-    store.run(Mode.AUTO);
-    assertThat(store.lines("v")).containsExactly("{\"type\":\"Long\"}");
-
-    Deployer other = store.candidate(sql, name, List.of(jarOf("job.jar", ".")));
-    assertThatThrownBy(() -> store.deploy(other)).hasMessageContaining("--reread");
-  }
-
-  private Path jarOf(String name, String part) {
-    Path jar = folder.resolve(name);
-    String classes = Parcels.class.getProtectionDomain().getCodeSource().getLocation().getPath();
-    ToolProvider.findFirst("jar")
-        .orElseThrow()
-        .run(System.out, System.err, "cfM", jar.toString(), "-C", classes, part);
-    return jar;
   }
 
   private List<String> rebuiltBy(Deployer candidate) {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import dev.deltaforge.engine.job.Bundle;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.formats.export.Exporter;
@@ -13,6 +12,7 @@ import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.backfill.BackfillReport;
 import dev.deltaforge.lifecycle.deploy.Deployer;
 import dev.deltaforge.lifecycle.deploy.JobSpec;
+import dev.deltaforge.lifecycle.deploy.SqlCompiler;
 import dev.deltaforge.lifecycle.deploy.SqlJobs;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Mode;
@@ -51,7 +51,7 @@ final class SqlStore implements AutoCloseable {
   Deployer candidate(String sql, Optional<String> pipeline, List<Path> jars) throws IOException {
     Path file = Files.writeString(folder.resolve("job.sql"), sql);
     return Deployer.following(
-        store, Bundle.SQL_JOB, SqlJobs.compile(file, pipeline, JobSpec.of(jars, Map.of())));
+        store, SqlCompiler.JOB, SqlJobs.compile(file, pipeline, JobSpec.of(jars, Map.of())));
   }
 
   void deploy(String sql) throws IOException {

@@ -1,8 +1,8 @@
 package dev.deltaforge.cli.command;
 
-import dev.deltaforge.engine.job.Bundle;
 import dev.deltaforge.engine.job.Declarations;
 import dev.deltaforge.lifecycle.deploy.JobSpec;
+import dev.deltaforge.lifecycle.deploy.SqlCompiler;
 import dev.deltaforge.lifecycle.deploy.SqlJobs;
 import java.nio.file.Path;
 import java.time.DateTimeException;
@@ -102,7 +102,7 @@ public final class BundleOptions {
 
   /** Returns the name of the job to deploy, if there is one, given that of --pipeline. */
   public Optional<String> jobOf(Optional<String> pipeline) {
-    return sql == null ? pipeline : Optional.of(Bundle.SQL_JOB);
+    return sql == null ? pipeline : Optional.of(SqlCompiler.JOB);
   }
 
   /** Returns the bundle, with the SQL compiled if there is any. */

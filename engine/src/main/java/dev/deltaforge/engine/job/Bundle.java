@@ -25,12 +25,6 @@ public record Bundle(
     Declarations declarations,
     Region region)
     implements Serializable {
-  /** The class of every job that was made of SQL. */
-  public static final String SQL_JOB = "generated.SqlJob";
-
-  /** The name of that job's last jar. */
-  public static final String SQL_JAR = "sql.jar";
-
   public Bundle {
     jars = List.copyOf(jars);
     parameters = Collections.unmodifiableMap(new TreeMap<>(parameters));
@@ -61,11 +55,6 @@ public record Bundle(
         ZoneId.of(region.zone()),
         Locale.forLanguageTag(region.locale()),
         /* costly= */ false);
-  }
-
-  public boolean endsWithSql(String className) {
-    return className.equals(SQL_JOB)
-        && BundleFile.at(jars.get(jars.size() - 1)).name().equals(SQL_JAR);
   }
 
   /** Returns the paths of all that the bundle has in the store. */

@@ -71,7 +71,7 @@ public final class FunctionHasher {
 
   static long ofBundle(String className, Bundle bundle) {
     HashStream64 hash = Hashing.xxh3_64().hashStream().putString(className);
-    addJars(className, bundle, hash);
+    addJars(bundle, hash);
     addArguments(bundle, hash);
     return withSettings(bundle, name -> true, hash);
   }
@@ -121,7 +121,7 @@ public final class FunctionHasher {
       if (!bundle.declarations().nativeLibraries().isEmpty()) {
         throw new OpaqueException("native code, and what define() has told it");
       }
-      addJars(className, bundle, hash);
+      addJars(bundle, hash);
       addFields(staticFieldsOf(loaded), loaded, code, values, hash);
     }
     if (loader.guard().propertiesSetByJob().stream().anyMatch(code::mayRead)) {
@@ -158,10 +158,8 @@ public final class FunctionHasher {
         .toList();
   }
 
-  /** The jar that was made of SQL has no such function, and a Java job uses nothing of it. */
-  private static void addJars(String className, Bundle bundle, HashStream64 hash) {
-    int own = bundle.jars().size() - (bundle.endsWithSql(className) ? 1 : 0);
-    bundle.jars().subList(0, own).forEach(jar -> hash.putString(BundleFile.at(jar).hash()));
+  private static void addJars(Bundle bundle, HashStream64 hash) {
+    bundle.jars().forEach(jar -> hash.putString(BundleFile.at(jar).hash()));
   }
 
   private static void addArguments(Bundle bundle, HashStream64 hash) {

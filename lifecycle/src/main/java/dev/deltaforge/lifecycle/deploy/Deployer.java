@@ -2,7 +2,6 @@ package dev.deltaforge.lifecycle.deploy;
 
 import static java.util.function.Predicate.not;
 
-import dev.deltaforge.engine.job.Bundle;
 import dev.deltaforge.engine.job.BundleFile;
 import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.job.Declarations;
@@ -124,7 +123,7 @@ public final class Deployer {
    */
   public static String livePipeline(Store store, JobSpec spec) {
     Deployment live = Deployments.liveOrNewest(Jobs.deployed(store));
-    if (live.className().equals(Bundle.SQL_JOB)) {
+    if (live.className().equals(SqlCompiler.JOB)) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "The live job was made of SQL. Give its file with --sql, and any Java job with --pipeline. Nothing was deployed.");

@@ -7,6 +7,9 @@ import java.util.Optional;
 
 /** The optional module that makes a job of SQL. Only {@code init} and {@code deploy} load it. */
 public interface SqlCompiler {
+  /** The class of every such job. */
+  String JOB = "generated.SqlJob";
+
   /** A job that the SQL's job includes, and whose tables its views may read. */
   record JavaJob(String className, Graph graph) {}
 

@@ -1,6 +1,5 @@
 package dev.deltaforge.lifecycle.deploy;
 
-import dev.deltaforge.engine.job.Bundle;
 import dev.deltaforge.engine.job.Region;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -15,7 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
 
-/** Turns a file of SQL into one more jar of a bundle, whose job is {@link Bundle#SQL_JOB}. */
+/** Turns a file of SQL into one more jar of a bundle, whose job is {@link SqlCompiler#JOB}. */
 public final class SqlJobs {
   /** Stands for no Java job where a name is needed, as in a cluster's description. */
   public static final String NO_PIPELINE = "none";
@@ -37,7 +36,7 @@ public final class SqlJobs {
       throw refusal("Name the job in those jars with --pipeline");
     }
     try (URLClassLoader module = module()) {
-      Path jar = Files.createTempDirectory("deltaforge-sql").resolve(Bundle.SQL_JAR);
+      Path jar = Files.createTempDirectory("deltaforge-sql").resolve("sql.jar");
       jar.getParent().toFile().deleteOnExit();
       jar.toFile().deleteOnExit();
       BundleWriters.readClosed(JobSpec.of(List.of(file), spec.parameters()), () -> file);
