@@ -1,5 +1,5 @@
 apiVersion: v2
 name: deltaforge
 description: The servers of one DeltaForge store, which start their own Spark executors.
-version: 0.3.1
-appVersion: 0.3.1
+version: 0.4.0
+appVersion: 0.4.0
