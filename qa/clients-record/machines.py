@@ -14,7 +14,7 @@ CONTROL = ["c1", "c2", "c3"]
 WORKERS = ["w1", "w2", "w3", "w4", "w5", "w6"]
 ZONES = {f"z{i + 1}": [CONTROL[i], *WORKERS[2 * i:2 * i + 2]] for i in range(3)}
 SERVERS = [f"{host}:9032" for host in CONTROL]
-CLIENTS_ADDRESS = "10.77.0.1"
+CLIENTS_ADDRESS = "10.91.0.1"
 SMALL_JVM = "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 -XX:-UsePerfData"
 S3_PORT = 9900
 S3_KEY, S3_SECRET = "test-key", "test-secret-of-no-account"
@@ -39,7 +39,7 @@ def within(seconds: float, holds: Callable[[], object], pause: float = 1) -> boo
 
 
 def address(host: str) -> str:
-    return f"10.77.0.{int(host[1:]) + (10 if host in CONTROL else 100)}"
+    return f"10.91.0.{int(host[1:]) + (10 if host in CONTROL else 100)}"
 
 
 def pids(hosts: Iterable[str]) -> list[int]:
