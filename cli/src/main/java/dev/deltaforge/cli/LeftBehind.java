@@ -110,7 +110,7 @@ public final class LeftBehind {
         path -> !Folders.nameOf(path).startsWith("."),
         (path, status) -> {
           if (status.kind() == FileStatus.Kind.FILE && status.bytes() > 0) {
-            files.add(new FilePosition(path, 0));
+            files.add(new FilePosition(path, 0, 1));
           }
         });
     return storage.holders(files).stream().anyMatch(Set::isEmpty);

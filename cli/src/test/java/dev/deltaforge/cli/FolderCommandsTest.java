@@ -87,7 +87,9 @@ class FolderCommandsTest extends SourceCase {
           new SourceMove(
                   "in",
                   at,
-                  new SourcePosition("old", at.at(), "", at.input(), point, segments, null, null))
+                  new SourcePosition("old", at.at(), "", at.input(), point, segments, null, null),
+                  List.of(),
+                  null)
               .alone("old"));
     }
   }

@@ -284,7 +284,9 @@ class RestoreTest {
   @ValueSource(booleans = {false, true})
   void aLostManifestOfAnOlderVersionStopsNoRestore(boolean catchesUp) throws IOException {
     List<String> manifests;
-    try (Store old = Store.open(new LocalStorage(shop.old), new Limits(9, 9, 1 << 30, 9, 1));
+    try (Store old =
+            Store.open(
+                new LocalStorage(shop.old), new Limits(9, 9, 1 << 30, 9, 1, Long.MAX_VALUE));
         ThreadRunner runner = new ThreadRunner(old.storage(), 1)) {
       Engine engine = Lifecycle.engine(old, runner);
       long older = engine.run(Jobs.current(old), Mode.FULL).version();

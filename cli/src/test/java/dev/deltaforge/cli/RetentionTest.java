@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,7 +64,7 @@ class RetentionTest {
         "--keep=1",
         url -> {
           try (Store store = Store.open(Storage.at(book.store.toString()))) {
-            store.rememberRetention(RetentionOptions.of(Retention.newest(3)));
+            store.rememberRetention(RetentionOptions.of(new Retention(3, Duration.ZERO)));
           }
           for (int version = 1; version <= 5; version++) {
             json("run", url, "--mode=full");
@@ -77,7 +79,7 @@ class RetentionTest {
     Notebook book = new Notebook(folder);
     book.publish(book.batch("a", "v1"));
     try (Store store = Store.open(Storage.at(book.store.toString()));
-        Branch build = store.branch()) {
+        Branch build = store.branch(UUID.randomUUID().toString())) {
       book.publish(book.batch("a", "v2"));
 
       json("cancel", book.store, "--deployment");

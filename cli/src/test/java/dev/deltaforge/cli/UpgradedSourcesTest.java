@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -52,7 +53,7 @@ class UpgradedSourcesTest extends SourceCase {
         var point = new SourcePoint(4, Map.of("files", "1"), false, at.point().of(), null);
         var dropped = marks.plus("in", 4, Map.of("/owed", "2", "2.jsonl", "", "3.jsonl", ""));
         var to = new SourcePosition("old", at.at(), "", at.input(), point, dropped, null, null);
-        assertThat(opened.sources().note(new SourceMove("in", at, to))).isTrue();
+        assertThat(opened.sources().note(new SourceMove("in", at, to, List.of(), null))).isTrue();
       }
     }
 
@@ -257,7 +258,7 @@ class UpgradedSourcesTest extends SourceCase {
               marksInFormat6(opened, at),
               null,
               null);
-      upload.accept(new SourceMove("in", at, to).alone(id));
+      upload.accept(new SourceMove("in", at, to, List.of(), null).alone(id));
     }
   }
 }

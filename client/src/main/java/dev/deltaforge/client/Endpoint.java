@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -107,14 +108,9 @@ final class Endpoint {
   /**
    * Returns the whole body of a successful response, or throws an {@link ErrorResponseException}.
    *
-   * @throws IOException if the connection broke, or the server was silent for {@code silence}
+   * @throws IOException if the connection broke, the server was silent for {@code silence}, or
+   *     {@code giveUp} has completed
    */
-  <T> T send(Request request, BodyHandler<T> success, Duration silence)
-      throws IOException, InterruptedException {
-    return send(request, success, silence, new CompletableFuture<>());
-  }
-
-  /** As above, but it also throws an {@link IOException} once {@code giveUp} completes. */
   <T> T send(Request request, BodyHandler<T> success, Duration silence, CompletableFuture<?> giveUp)
       throws IOException, InterruptedException {
     SlowStart slowStart = request.isRead() ? FIRST_READS : FIRST_WRITES;
@@ -224,7 +220,9 @@ final class Endpoint {
   }
 
   private HttpRequest.Builder probe() {
-    return new Request("GET", "/healthz").to(url).timeout(Duration.ofMinutes(1));
+    return new Request("GET", "/healthz")
+        .to(url, UnaryOperator.identity())
+        .timeout(Duration.ofMinutes(1));
   }
 
   private Life lifeIn(HttpResponse<?> answer, long askedNanos) {

@@ -63,10 +63,6 @@ final class Failover {
   private volatile int preferred;
   private volatile boolean isWorthWaitingFor;
 
-  Failover(List<Endpoint> servers, Duration retryTimeout) {
-    this(servers, retryTimeout, Optional.empty());
-  }
-
   /** Large uploads go to the ingest processes first. */
   Failover(List<Endpoint> servers, Duration retryTimeout, Optional<IngestProcesses> ingest) {
     this.ingest = ingest;
@@ -76,7 +72,7 @@ final class Failover {
 
   /** Returns one that asks each server once. */
   Failover withoutRetries() {
-    var once = new Failover(servers, Duration.ZERO);
+    var once = new Failover(servers, Duration.ZERO, Optional.empty());
     once.preferred = preferred;
     return once;
   }
@@ -260,7 +256,7 @@ final class Failover {
         }
         long sentNanos = System.nanoTime();
         try {
-          T response = server.send(request, handler, silence);
+          T response = server.send(request, handler, silence, new CompletableFuture<>());
           isWorthWaitingFor = true;
           if (i > 0 && offset == 0) {
             preferred = index;

@@ -84,7 +84,7 @@ final class IngestProcesses {
   IngestProcesses(
       List<Endpoint> servers, Function<URI, Endpoint> endpoints, Predicate<String> isLocal) {
     this.isLocal = isLocal;
-    this.servers = new Failover(servers, Duration.ZERO);
+    this.servers = new Failover(servers, Duration.ZERO, Optional.empty());
     this.endpoints = endpoints;
   }
 

@@ -94,10 +94,6 @@ final class Request {
     return method.equals("GET");
   }
 
-  HttpRequest.Builder to(URI server) {
-    return to(server, UnaryOperator.identity());
-  }
-
   HttpRequest.Builder to(URI server, UnaryOperator<BodyPublisher> watch) {
     var request =
         HttpRequest.newBuilder(URI.create(server + path + query)).method(method, watch.apply(body));

@@ -380,7 +380,7 @@ class ClientTest {
             });
     var server = new Endpoint(HttpClient.newHttpClient(), url, null, Duration.ZERO);
 
-    new Failover(List.of(server), Duration.ofMinutes(1))
+    new Failover(List.of(server), Duration.ofMinutes(1), Optional.empty())
         .ask(new Request("POST", "/v1/runs"), Map.class);
 
     assertThat(requests).hasSize(tries);

@@ -27,14 +27,9 @@ public record Corpus(long pages, long seed, List<Load> loads, Profile profile) {
     loads = List.copyOf(loads);
   }
 
-  /** Makes a crawl of the synthetic profile. */
-  public Corpus(long pages, long seed, List<Load> loads) {
-    this(pages, seed, loads, Profile.SYNTHETIC);
-  }
-
   /** Returns a first crawl of exactly {@code pages} pages. */
   public static Corpus of(long pages, long seed) {
-    return new Corpus(pages, seed, List.of());
+    return new Corpus(pages, seed, List.of(), Profile.SYNTHETIC);
   }
 
   /** Returns this crawl after one more load. */

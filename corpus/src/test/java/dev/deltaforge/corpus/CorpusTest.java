@@ -128,7 +128,8 @@ class CorpusTest {
   void syntheticLinesAreThoseOfTheFirstRelease() throws IOException {
     CRC32 checksum = new CRC32();
     checksum.update(
-        text(new Corpus(500, 1, Load.parse("tickx3,storm,cosmetic")).crawl()).getBytes(UTF_8));
+        text(new Corpus(500, 1, Load.parse("tickx3,storm,cosmetic"), Profile.SYNTHETIC).crawl())
+            .getBytes(UTF_8));
 
     assertThat(checksum.getValue()).isEqualTo(2877247516L);
   }
@@ -161,7 +162,7 @@ class CorpusTest {
     "cosmetic, 48000, 48000"
   })
   void loadsHaveTheirSizes(String load, long lines, long changed) throws IOException {
-    Batch batch = new Corpus(48_000, 3, Load.parse(load)).lastBatch();
+    Batch batch = new Corpus(48_000, 3, Load.parse(load), Profile.SYNTHETIC).lastBatch();
 
     Batch.Size size = batch.write(Shard.ALL, OutputStream.nullOutputStream());
 
@@ -208,7 +209,8 @@ class CorpusTest {
 
   @Test
   void anyShardOfAHugeCrawlIsWrittenAlone() throws IOException {
-    Batch crawl = new Corpus(2_500_000_000L, 8, Load.parse("tickx300,day")).crawl();
+    Batch crawl =
+        new Corpus(2_500_000_000L, 8, Load.parse("tickx300,day"), Profile.SYNTHETIC).crawl();
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
 
     crawl.write(new Shard(2_499_999, 2_500_000), lines);

@@ -233,7 +233,8 @@ public final class Engine {
     runner.expect(store.state(store.head().number()));
     try {
       compactionBudget.addAndGet(
-          next.compact(new Compactor(runner, job, store.partitions()), budget));
+          next.compact(
+              new Compactor(runner, job, store.partitions(), ProgressTracker.unwatched()), budget));
     } catch (RuntimeException e) {
       store.damagedBodies().note(e);
       // The next run must learn of damage.
@@ -301,7 +302,9 @@ public final class Engine {
   /** Describes the job's steps, their state, and what the next run would do. */
   public Explanation explain(JobCode job) {
     return store.atHead(
-        head -> new Explainer(store, job, head).explain(pendingAfter(head), phases));
+        head ->
+            new Explainer(store, job, head)
+                .explain(store.batches(head.inputVersion(), store.accepted()), phases));
   }
 
   /** Returns the phases for a caller that computes a {@link NextVersion} of its own. */
@@ -406,10 +409,6 @@ public final class Engine {
   private Run runAfter(Version head, JobCode job, Progress progress) {
     return Run.on(
         store, runner, job, new ProgressTracker(store.numberAfter(head.number()), progress));
-  }
-
-  private List<Batch> pendingAfter(Version head) {
-    return store.batches(head.inputVersion(), store.accepted());
   }
 
   private NextVersion claimAfter(Version head, Optional<Draft> resumed) {

@@ -88,7 +88,8 @@ public record RepartitionedCopy(int partitions, int threads, Optional<Duration> 
               head.job(),
               head.tables(),
               head.report()),
-          moved);
+          moved,
+          List.of());
     }
   }
 

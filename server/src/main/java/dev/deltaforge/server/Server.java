@@ -1,6 +1,7 @@
 package dev.deltaforge.server;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.SmallRuns;
@@ -70,17 +71,7 @@ public final class Server implements AutoCloseable {
       Optional<Supplier<Lease>> child,
       Supplier<JobCode> job,
       Function<ExecutorWait, Runner> runners,
-      Optional<SmallRuns> smallRuns) {
-    /** Makes one without workers. */
-    public Backend(
-        Store store,
-        FileIO files,
-        Ingest ingest,
-        Supplier<JobCode> job,
-        Function<ExecutorWait, Runner> runners) {
-      this(store, files, ingest, Optional.empty(), job, runners, Optional.empty());
-    }
-  }
+      Optional<SmallRuns> smallRuns) {}
 
   private final Election election;
   private final HeadReader head;
@@ -103,7 +94,7 @@ public final class Server implements AutoCloseable {
     RequestLimiters limiters = RequestLimiters.forCores(Runtime.getRuntime().availableProcessors());
     head = new HeadReader(store, wakeUp, election.pollInterval());
     repairs = new RepairRequester(store, election);
-    var peers = new Peers(store, settings.address().tokens());
+    var peers = new Peers(store, settings.address().tokens(), Release.OWN);
     var owners = new TableOwners(election, peers);
     tables = new TableRoutes(store, backend.files(), owners, head, limiters, repairs::onDamage);
     LocalService service = LocalService.withoutRunner(store, backend.job());

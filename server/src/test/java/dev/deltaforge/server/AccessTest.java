@@ -113,7 +113,9 @@ class AccessTest extends ServerCase {
   void openAddressNeedsTokens() {
     assertRefused(
         ErrorCode.BAD_USAGE,
-        () -> new ListenAddress("0.0.0.0", 0, new Tokens(Map.of()), Optional.empty()));
+        () ->
+            new ListenAddress(
+                "0.0.0.0", 0, new Tokens(Map.of()), Optional.empty(), Optional.empty()));
   }
 
   @Test

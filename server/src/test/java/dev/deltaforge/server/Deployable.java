@@ -10,6 +10,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.guard.Outside;
 import dev.deltaforge.lifecycle.deploy.Deployer;
+import dev.deltaforge.lifecycle.deploy.JobSpec;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
@@ -212,7 +213,8 @@ public final class Deployable {
       }
     }
     try (Store store = Store.open(new LocalStorage(folder.resolve("store")))) {
-      new Deployer(job.getName(), List.of(Outside.addTo(jar)), Map.of()).deployTo(store);
+      new Deployer(job.getName(), JobSpec.of(List.of(Outside.addTo(jar)), Map.of()))
+          .deployTo(store);
     }
   }
 }

@@ -99,8 +99,10 @@ class DividedTablesTest extends ServerCase {
                 it.store(),
                 new Cache(it.files(), cacheBytes, onOpen),
                 it.ingest(),
+                Optional.empty(),
                 it.job(),
-                it.runners()));
+                it.runners(),
+                Optional.empty()));
   }
 
   private void publish(String id) {

@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -303,7 +304,9 @@ class IngestProcessTest extends ServerCase {
         new FolderCopier(
             new LocalStorage(folder.resolve("store")),
             new LocalStorage(folder.resolve("copy")),
-            path -> false);
+            path -> false,
+            Optional.empty(),
+            true);
     copier.target().prepare("");
     for (File each : folder.resolve("store").toFile().listFiles(File::isDirectory)) {
       copier.update(each.getName(), each.getName());

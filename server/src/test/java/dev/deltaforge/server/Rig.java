@@ -106,12 +106,19 @@ final class Rig implements AutoCloseable {
         new Server(
             change.apply(
                 new Server.Backend(
-                    store, store.storage(), ingest, () -> job, wait -> runner(store))),
+                    store,
+                    store.storage(),
+                    ingest,
+                    Optional.empty(),
+                    () -> job,
+                    wait -> runner(store),
+                    Optional.empty())),
             election,
             new ServerSettings(
-                new ListenAddress("127.0.0.1", port, new Tokens(environment), tls),
+                new ListenAddress(
+                    "127.0.0.1", port, new Tokens(environment), tls, Optional.empty()),
                 schedule,
-                RetentionOptions.of(Retention.newest(keep)),
+                RetentionOptions.of(new Retention(keep, Duration.ZERO)),
                 exportRoot,
                 poison));
     List.<Runnable>of(store::close, ingest::close, server::close).forEach(closers::push);
@@ -139,7 +146,7 @@ final class Rig implements AutoCloseable {
             store,
             ingest,
             Arrays.stream(servers).map(Server::url).toList(),
-            new ListenAddress("127.0.0.1", 0, new Tokens(environment), tls),
+            new ListenAddress("127.0.0.1", 0, new Tokens(environment), tls, Optional.empty()),
             Optional.empty());
     List.<Runnable>of(store::close, ingest::close, process::close).forEach(closers::push);
     return process;

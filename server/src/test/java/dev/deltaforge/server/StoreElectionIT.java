@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.protocol.Machines;
 import dev.deltaforge.protocol.RunStatus;
 import dev.deltaforge.server.election.Activity;
@@ -340,10 +341,10 @@ class StoreElectionIT {
               });
       election = new StoreElection(Store.open(hanging));
       var tokens = new Tokens(Map.of(AccessRole.WRITE.variable(), token));
-      var peers = new Peers(Store.open(real), tokens);
+      var peers = new Peers(Store.open(real), tokens, Release.OWN);
       port =
           new Listener(
-              new ListenAddress("127.0.0.1", 0, tokens, Optional.empty()),
+              new ListenAddress("127.0.0.1", 0, tokens, Optional.empty(), Optional.empty()),
               List.of(overTheLink(peers.route())),
               new Metrics());
       nodes.add(this);

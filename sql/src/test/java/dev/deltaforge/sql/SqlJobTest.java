@@ -10,6 +10,7 @@ import dev.deltaforge.api.codec.Descending;
 import dev.deltaforge.api.codec.Named;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.lifecycle.deploy.Deployer;
+import dev.deltaforge.lifecycle.deploy.JobSpec;
 import dev.deltaforge.protocol.Mode;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -128,7 +129,7 @@ class SqlJobTest {
         .orElseThrow()
         .run(System.out, System.err, "cfM", jar.toString(), "-C", classes, "dev");
     Optional<String> name = Optional.of(Parcels.class.getName());
-    store.deploy(new Deployer(name.get(), List.of(jar), Map.of()));
+    store.deploy(new Deployer(name.get(), JobSpec.of(List.of(jar), Map.of())));
     String id = new UUID(0, 7).toString();
     store.submit(
         "given",

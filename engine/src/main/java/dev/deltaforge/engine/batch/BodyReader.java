@@ -32,10 +32,6 @@ public final class BodyReader implements AutoCloseable {
   private BodyEncoder encoder;
   private SegmentCursor index;
 
-  public BodyReader(SegmentReader reader, Part part, InputLayout input, Schemas schemas) {
-    this(reader, part, input, schemas, null);
-  }
-
   /**
    * It reads markers too, by a function that appends the record of one, given its row of the index.
    */

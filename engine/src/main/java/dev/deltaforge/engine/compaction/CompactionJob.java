@@ -11,9 +11,6 @@ import java.util.List;
  * @param moves whether its one segment only goes to another file, with its blocks as they are
  */
 record CompactionJob(String set, List<Segment> segments, boolean moves) implements Serializable {
-  CompactionJob(String set, List<Segment> segments) {
-    this(set, segments, false);
-  }
 
   static CompactionJob move(String set, Segment segment) {
     return new CompactionJob(set, List.of(segment), true);

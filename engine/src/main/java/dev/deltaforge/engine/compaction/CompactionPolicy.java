@@ -201,7 +201,7 @@ enum CompactionPolicy {
         }
       }
       all.addAll(chosen);
-      add(new CompactionJob(set, all));
+      add(new CompactionJob(set, all, false));
     }
 
     List<CompactionJob> jobs() {

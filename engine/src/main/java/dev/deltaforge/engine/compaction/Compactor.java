@@ -36,11 +36,6 @@ public final class Compactor {
   /** The compacted state, and how many bytes were read to make it. */
   public record Round(State state, long bytes) {}
 
-  /** Makes one for the time between runs, which nobody watches. */
-  public Compactor(Runner runner, JobCode job, int partitions) {
-    this(runner, job, partitions, ProgressTracker.unwatched());
-  }
-
   public Compactor(Runner runner, JobCode job, int partitions, ProgressTracker tracker) {
     this.shardRunner = new ShardRunner(runner, job, tracker);
     this.runner = runner;
@@ -106,7 +101,8 @@ public final class Compactor {
         .sets()
         .forEach(
             (set, segments) ->
-                segments.forEach(segment -> jobs.add(new CompactionJob(set, List.of(segment)))));
+                segments.forEach(
+                    segment -> jobs.add(new CompactionJob(set, List.of(segment), false))));
     run(jobs, state, Destination.NOWHERE);
     run(InputCompaction.ofAll(state), state, Destination.NOWHERE);
   }

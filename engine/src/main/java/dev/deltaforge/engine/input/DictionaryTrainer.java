@@ -109,7 +109,7 @@ record DictionaryTrainer(FileIO files, Thresholds.Blobs thresholds, Schemas sche
 
     void addFrom(Part part, SegmentReader reader, long upToBytes) {
       RowWriter record = new RowWriter();
-      try (BodyReader lines = new BodyReader(reader, part, input, schemas)) {
+      try (BodyReader lines = new BodyReader(reader, part, input, schemas, null)) {
         for (Cursor line = reader.cursor(part.index()); seenBytes < upToBytes && line.next(); ) {
           if (PartLayout.isUpsert(line, keyEnd(line.row(), PartLayout.HEADER))
               && !PartLayout.isMarker(line)) {

@@ -63,7 +63,7 @@ public final class InputStore {
       implements Serializable {
     /** Opens the records of one of the input's pending parts. */
     public BodyReader open(InputLayout input, Part part, SegmentReader reader) {
-      return new BodyReader(reader, part, input, schemas);
+      return new BodyReader(reader, part, input, schemas, null);
     }
 
     /** Returns what reads the bodies of the set's stored rows, only to bring them into a cache. */

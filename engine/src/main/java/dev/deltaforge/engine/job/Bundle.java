@@ -31,16 +31,12 @@ public record Bundle(
     files = Collections.unmodifiableMap(new TreeMap<>(files));
   }
 
-  /** Returns a bundle that declares nothing else, and has this process's region. */
-  public static Bundle of(List<String> jars, Map<String, String> parameters) {
-    return new Bundle(jars, parameters, Map.of(), Declarations.NONE, Region.ofThisProcess());
-  }
-
   /** Returns the bundle that a job was loaded from. */
   public static Bundle of(JobCode job) {
     return job.graph().loader() instanceof JobLoader loader
         ? loader.bundle()
-        : of(job.jars(), job.parameters());
+        : new Bundle(
+            job.jars(), job.parameters(), Map.of(), Declarations.NONE, Region.ofThisProcess());
   }
 
   /** Returns what the guard is to allow, given the places of the files on this machine. */

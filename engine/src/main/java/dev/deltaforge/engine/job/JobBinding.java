@@ -24,7 +24,7 @@ public record JobBinding(
     Map<String, FunctionSignature> functions,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, InputFunction> inputs)
     implements Serializable {
-  public static final JobBinding NONE = new JobBinding("", Map.of());
+  public static final JobBinding NONE = new JobBinding("", Map.of(), Map.of());
 
   public JobBinding {
     answers = Map.copyOf(answers);
@@ -35,10 +35,6 @@ public record JobBinding(
   public JobBinding(
       String revision, Map<String, String> answers, Map<String, FunctionSignature> functions) {
     this(revision, answers, functions, Map.of());
-  }
-
-  public JobBinding(String revision, Map<String, String> answers) {
-    this(revision, answers, Map.of());
   }
 
   public static JobBinding of(JobCode job) {

@@ -29,11 +29,6 @@ public record JobCode(
     PlanFingerprint plan,
     Map<String, String> parameters) {
 
-  /** Makes a job whose identity the caller vouches for. */
-  public JobCode(String identity, Graph graph, String className, List<String> jars) {
-    this(identity, graph, className, jars, PlanFingerprint.NONE, Map.of());
-  }
-
   /** Returns a job that is already on the class path, and so can run in this process only. */
   public static JobCode of(String identity, Job job) {
     return of(identity, job, Map.of());

@@ -36,11 +36,6 @@ public final class ThreadRunner implements Runner {
   }
 
   /** Gives each task this much memory. */
-  public ThreadRunner(FileIO files, int threads, long taskMemory) {
-    this(files, threads, taskMemory, new BlockCache(BlockCache.defaultBudgetBytes()));
-  }
-
-  /** The same, with a lookup cache of the caller's choice. */
   public ThreadRunner(FileIO files, int threads, long taskMemory, BlockCache cache) {
     this(new TaskHost(files, files, threads, taskMemory, cache));
   }

@@ -10,10 +10,6 @@ public final class ShardScan extends Cursor {
   private int partition;
   private int partitionOfRow = -1;
 
-  public ShardScan(OperatorContext context, String set) {
-    this(context, context.saved(set));
-  }
-
   public ShardScan(OperatorContext context, ZSetCursor set) {
     this(
         set,

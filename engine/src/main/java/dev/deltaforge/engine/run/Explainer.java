@@ -8,7 +8,6 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
-import dev.deltaforge.engine.plan.RuleNote;
 import dev.deltaforge.protocol.Explanation;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Store;
@@ -78,7 +77,12 @@ public final class Explainer {
         .flatMap(
             step ->
                 Stream.concat(
-                    step.notes().stream().map(note -> describe(step, note)), adviceOnNoise(step)))
+                    step.notes().stream()
+                        .map(
+                            note ->
+                                new Explanation.Rule(
+                                    step.name(), note.rule(), note.applied(), note.reason())),
+                    adviceOnNoise(step)))
         .toList();
   }
 
@@ -93,10 +97,6 @@ public final class Explainer {
         "In the last run, %.0f%% of the changed records' bytes changed no row. If those are this input's, declare what the job sees of it with Input.readAs, and such lines will not be stored."
             .formatted(100 * idleShare);
     return Stream.of(new Explanation.Rule(step.name(), "ignore noise", false, advice));
-  }
-
-  private static Explanation.Rule describe(PlannedStep step, RuleNote note) {
-    return new Explanation.Rule(step.name(), note.rule(), note.applied(), note.reason());
   }
 
   private List<Explanation.HotKey> hotKeys() {

@@ -200,11 +200,6 @@ public record Thresholds(
     public static final Blobs DEFAULT =
         new Blobs(1 << 10, 1 << 20, 32, 0.5, 0.33, Differences.DEFAULT);
 
-    public Blobs(
-        int leastBytes, int sampleBytes, int fanIn, double idleLiveShare, double overdueLiveShare) {
-      this(leastBytes, sampleBytes, fanIn, idleLiveShare, overdueLiveShare, Differences.DEFAULT);
-    }
-
     /** The maps read a batch's records where they lie if these are this large on average. */
     public long inPlaceBytes() {
       return 16L * leastBytes;

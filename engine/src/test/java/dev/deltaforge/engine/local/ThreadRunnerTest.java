@@ -3,12 +3,14 @@ package dev.deltaforge.engine.local;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.DeltaForgeException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,7 +31,8 @@ class ThreadRunnerTest {
         };
     List<Doing> tasks = List.of(new Doing(0, closeOnceAllAreQueued), new Doing(1, () -> {}));
 
-    try (Workflow workflow = runner.open(new JobCode("none", null, "", List.of()), 2)) {
+    try (Workflow workflow =
+        runner.open(new JobCode("none", null, "", List.of(), PlanFingerprint.NONE, Map.of()), 2)) {
       for (int number = 0; number < 2; number++) {
         Stage<Integer> stage = new Stage<>(number, "any", List.of(), tasks);
         assertThatThrownBy(() -> workflow.run(stage))

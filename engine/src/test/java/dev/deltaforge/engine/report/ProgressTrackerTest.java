@@ -3,6 +3,7 @@ package dev.deltaforge.engine.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
@@ -19,6 +20,7 @@ import dev.deltaforge.protocol.RunStatus;
 import dev.deltaforge.store.io.LocalStorage;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -31,7 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class ProgressTrackerTest {
-  private static final JobCode JOB = new JobCode("none", null, "none", List.of());
+  private static final JobCode JOB =
+      new JobCode("none", null, "none", List.of(), PlanFingerprint.NONE, Map.of());
   private static final Semaphore RELEASE = new Semaphore(0);
   private static final AtomicBoolean FAIL_ONCE = new AtomicBoolean();
 

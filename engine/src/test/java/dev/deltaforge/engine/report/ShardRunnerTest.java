@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
@@ -13,13 +14,15 @@ import dev.deltaforge.protocol.TaskCounts;
 import dev.deltaforge.store.io.LocalStorage;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ShardRunnerTest {
-  private static final JobCode JOB = new JobCode("none", null, "none", List.of());
+  private static final JobCode JOB =
+      new JobCode("none", null, "none", List.of(), PlanFingerprint.NONE, Map.of());
 
   @TempDir Path folder;
 

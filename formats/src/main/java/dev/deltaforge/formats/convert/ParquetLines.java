@@ -101,17 +101,11 @@ public final class ParquetLines extends Conversion {
   }
 
   /**
-   * Takes over {@code file}, and waits for all the memory that its pages will take.
+   * Takes over {@code file}, and waits for all the memory that the pages of a selection will take,
+   * or of the whole file if that is null.
    *
    * @param reserve waits for so many bytes, and returns what gives them back
    */
-  public static ParquetLines open(
-      SeekableByteChannel file, Columns declared, LongFunction<Runnable> reserve, HeapLimits limits)
-      throws IOException {
-    return open(file, declared, null, reserve, limits);
-  }
-
-  /** Opens a selection of the file, or all of it if that is null. */
   public static ParquetLines open(
       SeekableByteChannel file,
       Columns declared,

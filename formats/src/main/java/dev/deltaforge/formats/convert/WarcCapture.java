@@ -64,7 +64,7 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
    */
   private static final Set<Integer> INDEFINITE = Set.of(407, 408, 412, 416, 421, 425, 429, 499);
 
-  static final WarcCapture SILENT = new WarcCapture(Kind.SILENT, "");
+  static final WarcCapture SILENT = new WarcCapture(Kind.SILENT, "", Head.NONE);
 
   /** As browsers take it, which is in more spellings than the library does. */
   private static final Pattern STATUS_LINE =
@@ -114,10 +114,6 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
     }
   }
 
-  private WarcCapture(Kind kind, String reason) {
-    this(kind, reason, Head.NONE);
-  }
-
   private WarcCapture(Kind kind, String reason, Head head) {
     this(kind, reason, head, null, null);
   }
@@ -135,7 +131,7 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
   }
 
   static WarcCapture failed(String reason) {
-    return new WarcCapture(Kind.FAILED, reason);
+    return new WarcCapture(Kind.FAILED, reason, Head.NONE);
   }
 
   /**

@@ -183,7 +183,7 @@ final class FileSources {
               file ->
                   isSpecial(file)
                       ? new FileKeys.Pipe(file.toString())
-                      : new LocalFile(file.toString()))
+                      : new LocalFile(file.toString(), false))
           .toList();
     }
     String url = location.replaceFirst("/+$", "");

@@ -23,6 +23,7 @@ import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.formats.source.UploadSource;
 import dev.deltaforge.formats.stream.BufferPool;
+import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadAdmission;
 import dev.deltaforge.formats.stream.UploadReadAhead;
@@ -113,7 +114,11 @@ public final class Ingest implements AutoCloseable {
     markings =
         new MarkerContext(store, input -> knownJob.get().input(Optional.of(input)).keyShape());
     helperThreads = new HelperThreads(threads);
-    buffers = new BufferPool(Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD), WAIT_FOR_MEMORY);
+    buffers =
+        new BufferPool(
+            Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD),
+            WAIT_FOR_MEMORY,
+            HeapLimits.ofThisProcess());
     admission = new UploadAdmission(heap / 5, WAIT_FOR_TURN);
   }
 
@@ -165,7 +170,8 @@ public final class Ingest implements AutoCloseable {
 
   /** Accepts local files, and the files under folders, as one batch. */
   public Submitted submit(Submission submission, List<Path> paths) {
-    return submit(submission, paths.stream().map(Path::toString).toList(), Optional.empty());
+    return submit(
+        JointBatch.of(submission, paths.stream().map(Path::toString).toList()), Optional.empty());
   }
 
   /**
@@ -174,11 +180,6 @@ public final class Ingest implements AutoCloseable {
    *
    * @param runner parses the files in place of this process, and so must be able to reach them
    */
-  public Submitted submit(Submission submission, List<String> locations, Optional<Runner> runner) {
-    return submit(JointBatch.of(submission, locations), runner);
-  }
-
-  /** As the previous {@code submit}, for any number of inputs. */
   public Submitted submit(JointBatch batch, Optional<Runner> runner) {
     return new FileSubmission(this, store, batch, runner, Asker.USER, "").submit();
   }

@@ -18,6 +18,7 @@ import dev.deltaforge.formats.parse.Parser;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.stream.BufferPool;
+import dev.deltaforge.formats.stream.HeapLimits;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,7 +90,8 @@ record ParseTask(int shard, String input, ParseConfig config, List<FileSource> f
     Input<?> declared =
         graph.inputs().stream().filter(it -> it.name().equals(input)).findAny().get();
     ClassLoader loader = graph.loader();
-    BufferPool buffers = new BufferPool(context.memoryBytes(), Duration.ZERO);
+    BufferPool buffers =
+        new BufferPool(context.memoryBytes(), Duration.ZERO, HeapLimits.ofThisProcess());
     try (HelperThreads alone = new HelperThreads(1)) {
       return new Result(
           shard,

@@ -7,9 +7,6 @@ import java.nio.channels.SeekableByteChannel;
 
 /** A file on this machine, or a pipe, whose size is 0. */
 public record LocalFile(String name, boolean needsChecksum) implements FileSource {
-  public LocalFile(String name) {
-    this(name, false);
-  }
 
   @Override
   public long size() {

@@ -33,10 +33,6 @@ public final class BufferPool {
   private final Deque<byte[]> idle = new ConcurrentLinkedDeque<>();
 
   /** A borrower that has waited for {@code timeout} fails as {@code OVERLOADED}. */
-  public BufferPool(long budgetBytes, Duration timeout) {
-    this(budgetBytes, timeout, HeapLimits.ofThisProcess());
-  }
-
   public BufferPool(long budgetBytes, Duration timeout, HeapLimits limits) {
     this.limits = limits;
     this.waitForReaders = timeout.compareTo(WAIT_FOR_READERS) < 0 ? timeout : WAIT_FOR_READERS;

@@ -27,10 +27,6 @@ public final class FieldChunker extends Chunker<FieldChunker.Records> {
     List<NamedValue> next(Runnable outgrow) throws IOException;
   }
 
-  public FieldChunker(Opener<Records> opener, BufferPool buffers) {
-    this(opener, buffers, Borrower.FILE);
-  }
-
   public FieldChunker(Opener<Records> opener, BufferPool buffers, Borrower borrower) {
     super(opener, buffers, borrower);
   }

@@ -38,10 +38,6 @@ public final class LineChunker extends Chunker<InputStream> {
     int bytesIntoLine();
   }
 
-  public LineChunker(Opener<InputStream> opener, BufferPool buffers) {
-    this(opener, buffers, Borrower.FILE);
-  }
-
   public LineChunker(Opener<InputStream> opener, BufferPool buffers, Borrower borrower) {
     super(opener, buffers, borrower);
   }

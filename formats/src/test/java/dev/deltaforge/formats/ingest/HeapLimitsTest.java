@@ -13,6 +13,7 @@ import dev.deltaforge.formats.convert.WarcPages;
 import dev.deltaforge.formats.parse.HelperThreads;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser;
+import dev.deltaforge.formats.source.Reading;
 import dev.deltaforge.formats.source.Source;
 import dev.deltaforge.formats.stream.BufferPool;
 import dev.deltaforge.formats.stream.Chunker;
@@ -149,7 +150,11 @@ class HeapLimitsTest extends SiteTest {
 
   @Test
   void aLineThatIsTooLongForTheHeapIsRefused() {
-    assertThatThrownBy(() -> read(new LineChunker(() -> stream("x".repeat(9 << 20)), buffers)))
+    assertThatThrownBy(
+            () ->
+                read(
+                    new LineChunker(
+                        () -> stream("x".repeat(9 << 20)), buffers, BufferPool.Borrower.FILE)))
         .hasMessageContaining("larger heap");
   }
 
@@ -198,7 +203,14 @@ class HeapLimitsTest extends SiteTest {
     Input<Vectors> input = Input.of("vectors", Vectors.class, "url");
     var config =
         new Parser.ParseConfig(
-            null, InputSchema.of(input), new byte[32], "uploads", Layout.PASSING, 0);
+            null,
+            InputSchema.of(input),
+            new byte[32],
+            "uploads",
+            Layout.PASSING,
+            0,
+            Reading.NEW,
+            0);
     Source source =
         new Source() {
           @Override
@@ -263,12 +275,13 @@ class HeapLimitsTest extends SiteTest {
     return ParquetLines.open(
         Files.newByteChannel(file),
         new Columns(POST, InputSchema.of(POST), List.of(), warning -> {}),
+        null,
         bytes -> buffers.reserveForReader(bytes, true),
         buffers.limits());
   }
 
   private String linesOf(Path file) throws IOException {
-    return read(new LineChunker(() -> reader(file), buffers));
+    return read(new LineChunker(() -> reader(file), buffers, BufferPool.Borrower.FILE));
   }
 
   private static String read(LineChunker chunker) throws IOException {

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.entry;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.formats.stream.StreamCompression;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
@@ -322,7 +323,7 @@ class JsonLinesTest extends SiteTest {
     Submission same = Submission.fresh();
     List<String> in = List.of(site.folder.resolve("in").toString());
 
-    site.ingest.submit(same, in, Optional.of(site.runner));
+    site.ingest.submit(JointBatch.of(same, in), Optional.of(site.runner));
     assertThat(site.lastBatch().parts().stream().map(part -> part.index().file()).distinct())
         .hasSize(3);
     assertThat(site.submit(same, "in").duplicate()).isTrue();
@@ -331,6 +332,9 @@ class JsonLinesTest extends SiteTest {
     site.file("in/1", pages(0, 1200, KILOBYTE) + "late");
     site.file("in/5", "early\n" + pages(0, 1200, KILOBYTE));
     assertRefused(
-        () -> site.ingest.submit(same, in, Optional.of(site.runner)), BAD_INPUT, "1201", "in/1");
+        () -> site.ingest.submit(JointBatch.of(same, in), Optional.of(site.runner)),
+        BAD_INPUT,
+        "1201",
+        "in/1");
   }
 }

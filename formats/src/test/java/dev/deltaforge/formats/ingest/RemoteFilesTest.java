@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.source.StoredFile;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Disk;
@@ -217,6 +218,6 @@ public class RemoteFilesTest extends SiteTest {
 
   private void submit(String host, String name) {
     String url = "remote://" + host + site.folder.resolve(name);
-    site.ingest.submit(Submission.fresh(), List.of(url), Optional.empty());
+    site.ingest.submit(JointBatch.of(Submission.fresh(), List.of(url)), Optional.empty());
   }
 }

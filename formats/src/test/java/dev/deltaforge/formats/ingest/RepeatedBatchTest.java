@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.CaseSensitive;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
@@ -54,7 +55,10 @@ class RepeatedBatchTest {
 
     assertThat(site.submit(MONDAY, "a.warc").duplicate()).isTrue();
     List<String> locations = List.of(folder.resolve("a.warc").toString());
-    assertThat(site.ingest.submit(MONDAY, locations, Optional.of(site.runner)).duplicate())
+    assertThat(
+            site.ingest
+                .submit(JointBatch.of(MONDAY, locations), Optional.of(site.runner))
+                .duplicate())
         .isTrue();
   }
 

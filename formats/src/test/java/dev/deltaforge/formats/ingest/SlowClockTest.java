@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.errors.BatchRefusedException;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
@@ -95,7 +96,8 @@ class SlowClockTest {
     String line = "{\"id\":\"a\",\"at\":\"%s\"}\n".formatted(Instant.now().plus(ahead));
     Path file = site.file(ahead.toHours() + ".jsonl", line);
     if (inTasks) {
-      site.ingest.submit(Submission.fresh(), List.of(file.toString()), Optional.of(site.runner));
+      site.ingest.submit(
+          JointBatch.of(Submission.fresh(), List.of(file.toString())), Optional.of(site.runner));
     } else {
       site.ingest.submit(Submission.fresh(), List.of(file));
     }

@@ -15,8 +15,10 @@ import dev.deltaforge.formats.parse.HelperThreads;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
+import dev.deltaforge.formats.source.Reading;
 import dev.deltaforge.formats.source.Source;
 import dev.deltaforge.formats.stream.BufferPool;
+import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.protocol.Submitted.LostPages;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.zset.SegmentWriter.Layout;
@@ -80,7 +82,8 @@ class WarcDigestTest {
   private static final List<String> LABELS =
       List.of("utf-8", "UTF8", "latin1", "shift_jis", "gbk", "utf-16le", "koi8-u", "MS949", "?");
 
-  private final BufferPool buffers = new BufferPool(16 << 20, Duration.ofMinutes(1));
+  private final BufferPool buffers =
+      new BufferPool(16 << 20, Duration.ofMinutes(1), HeapLimits.ofThisProcess());
   private final HelperThreads threads = new HelperThreads(3);
   @TempDir Path folder;
 
@@ -189,7 +192,8 @@ class WarcDigestTest {
     LocalStorage files = new LocalStorage(folder);
     files.makeFolder("parts");
     ParseConfig config =
-        new ParseConfig(null, InputSchema.of(input), new byte[32], "parts", Layout.PASSING, 0);
+        new ParseConfig(
+            null, InputSchema.of(input), new byte[32], "parts", Layout.PASSING, 0, Reading.NEW, 0);
     return new Parser(input, getClass().getClassLoader(), config, files, buffers, threads)
         .parse(List.of(source))
         .get(0);

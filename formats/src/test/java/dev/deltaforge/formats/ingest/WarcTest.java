@@ -29,9 +29,11 @@ import dev.deltaforge.formats.source.UploadSource;
 import dev.deltaforge.formats.stream.BufferPool;
 import dev.deltaforge.formats.stream.Chunker.Chunk;
 import dev.deltaforge.formats.stream.FieldChunker;
+import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadAdmission;
 import dev.deltaforge.formats.stream.UploadWait;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Upload;
@@ -253,7 +255,7 @@ class WarcTest extends SiteTest {
       assertRefused(() -> site.submit(snapshot(kind), "crawl.warc"), BAD_INPUT, url("a"));
       assertRefused(() -> site.ingest.accept(snapshot(kind), receipts), BAD_INPUT, "unchanged");
       assertRefused(
-          () -> site.ingest.submit(snapshot(kind), files, Optional.of(site.runner)),
+          () -> site.ingest.submit(JointBatch.of(snapshot(kind), files), Optional.of(site.runner)),
           BAD_INPUT,
           "unchanged");
     }
@@ -761,7 +763,7 @@ class WarcTest extends SiteTest {
     String body = coding.equals("gzip") ? gzipped(html) : html;
     String page = response(url("large"), "Content-Encoding: " + coding + "\r\n", body);
     String video = response(url("video"), "Content-Type: video/mp4\r\n", html);
-    BufferPool buffers = new BufferPool(64 << 20, Duration.ZERO);
+    BufferPool buffers = new BufferPool(64 << 20, Duration.ZERO, HeapLimits.ofThisProcess());
     var late = new ByteArrayInputStream(page.getBytes(ISO_8859_1));
 
     try (Chunk giant = firstChunk(new ByteArrayInputStream(page.getBytes(ISO_8859_1)), buffers)) {
@@ -778,7 +780,7 @@ class WarcTest extends SiteTest {
   void aClientIsNeverAwaitedWhileItsLargePageHasTheTurn(int pageMib, boolean fits) {
     String page = response(url("large"), "", "x".repeat(pageMib << 20));
     String video = response(url("video"), "Content-Type: video/mp4\r\n", "x".repeat(12 << 20));
-    BufferPool buffers = new BufferPool(64 << 20, Duration.ZERO);
+    BufferPool buffers = new BufferPool(64 << 20, Duration.ZERO, HeapLimits.ofThisProcess());
     InputStream client =
         new ByteArrayInputStream((page + video).getBytes(ISO_8859_1)) {
           @Override
@@ -819,7 +821,7 @@ class WarcTest extends SiteTest {
           @Override
           public void close() {}
         };
-    new FieldChunker(() -> large, buffers).next(1).close();
+    new FieldChunker(() -> large, buffers, BufferPool.Borrower.FILE).next(1).close();
   }
 
   private static Chunk firstChunk(Source archive, BufferPool buffers) {
@@ -848,7 +850,8 @@ class WarcTest extends SiteTest {
                     FetchFields.PAGES,
                     onSkipped -> {},
                     buffers.limits()),
-            buffers)
+            buffers,
+            BufferPool.Borrower.FILE)
         .next(16);
   }
 

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class FieldChunkerTest {
   private static final String OVERLOADED = "Too many batches";
 
-  private final BufferPool buffers = new BufferPool(9 << 20, Duration.ZERO);
+  private final BufferPool buffers =
+      new BufferPool(9 << 20, Duration.ZERO, HeapLimits.ofThisProcess());
 
   @Test
   void chunkHoldsItsShareUntilItIsClosed() {
@@ -56,6 +57,6 @@ class FieldChunkerTest {
           @Override
           public void close() {}
         };
-    return new FieldChunker(() -> endless, buffers).next(mib);
+    return new FieldChunker(() -> endless, buffers, BufferPool.Borrower.FILE).next(mib);
   }
 }

@@ -66,21 +66,14 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
 
   /** As {@link #enforce(RunResult, int)}, for a run. */
   public static RunResult enforce(Start start, RunResult result, int batches) {
-    return new Checks(start.store(), start.base(), start.job(), null).enforce(result, batches);
+    return new Checks(start.store(), start.base(), start.job(), null)
+        .enforce(result, batches, null);
   }
 
   /**
    * Returns the result to publish, or records a {@link Hold} and throws {@code CHECK_FAILED}.
    *
    * @param batches how many the result reflects beyond the base's
-   */
-  public RunResult enforce(RunResult result, int batches) {
-    return enforce(result, batches, null);
-  }
-
-  /**
-   * As the other {@code enforce}, for a deployment that may have to wait for an approval anyway.
-   *
    * @param candidate saves the result's tables for a preview, and returns the file; or null if only
    *     the job's checks count
    */

@@ -51,12 +51,7 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
       boolean takesPending,
       Runnable beforeCommit,
       LongSupplier deployment,
-      LongPredicate awaitsRelease) {
-    /** For a job that is no deployment of the store. */
-    public Request(JobCode job, Mode mode, boolean takesPending, Runnable beforeCommit) {
-      this(job, mode, takesPending, beforeCommit, () -> 0, held -> false);
-    }
-  }
+      LongPredicate awaitsRelease) {}
 
   /**
    * Returns once the newest version names the job. The report's mode is {@code NONE} if another

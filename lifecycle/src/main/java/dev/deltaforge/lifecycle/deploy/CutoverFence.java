@@ -50,7 +50,7 @@ final class CutoverFence {
             head.tables(),
             report);
     try (Draft draft = store.draft(head)) {
-      draft.commit(same, store.state(head.number()));
+      draft.commit(same, store.state(head.number()), List.of());
     }
     return same;
   }

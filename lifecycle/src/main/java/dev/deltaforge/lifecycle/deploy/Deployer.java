@@ -20,7 +20,6 @@ import dev.deltaforge.lifecycle.deploy.Deployment.JobOrigin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -40,11 +39,6 @@ public final class Deployer {
 
   /** So a command that has slept cannot undo the deployments that were made meanwhile. */
   private OptionalLong follows = OptionalLong.empty();
-
-  /** As {@link #Deployer(String, JobSpec)}, for a job that has only jars and parameters. */
-  public Deployer(String pipeline, List<Path> jars, Map<String, String> parameters) {
-    this(pipeline, JobSpec.of(jars, parameters));
-  }
 
   /** Loads the first job of a store, and throws unless the job could be deployed. */
   public Deployer(String pipeline, JobSpec spec) {

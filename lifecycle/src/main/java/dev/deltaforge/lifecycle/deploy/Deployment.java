@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.module.ModuleDescriptor;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -395,10 +394,6 @@ record Deployment(
     JobOrigin {
       declarations = Objects.requireNonNullElse(declarations, Declarations.NONE);
       parameters = parameters == null ? Map.of() : new TreeMap<>(parameters);
-    }
-
-    static JobOrigin of(String pipeline, List<Path> jars, Map<String, String> parameters) {
-      return of(pipeline, JobSpec.of(jars, parameters));
     }
 
     static JobOrigin of(String pipeline, JobSpec spec) {

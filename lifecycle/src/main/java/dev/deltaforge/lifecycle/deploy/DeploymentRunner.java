@@ -66,11 +66,7 @@ public final class DeploymentRunner {
   }
 
   /** {@code engine} is the one that makes this process's other runs. */
-  public DeploymentRunner(Store store, Engine engine, Runner runner, Runner background) {
-    this(store, engine, runner, background, store::hasLivingBranch);
-  }
-
-  DeploymentRunner(
+  public DeploymentRunner(
       Store store, Engine engine, Runner runner, Runner background, BooleanSupplier othersBuild) {
     this.othersBuild = othersBuild;
     this.store = store;

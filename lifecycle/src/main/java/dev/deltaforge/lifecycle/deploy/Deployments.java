@@ -216,7 +216,9 @@ public record Deployments(Store store) {
   private boolean wants(Build build, Deployment newest) {
     return phaseOf(newest) == Phase.BUILDING
         && (newest.rollout().number() == build.number()
-            || tryLoad(newest).filter(it -> isSame(it.job(), build.job())).isPresent());
+            || tryLoad(newest)
+                .filter(it -> it.job().identity().equals(build.job().identity()))
+                .isPresent());
   }
 
   /** Returns whether a process has tried for the cutover as the newest version, or the next. */
@@ -330,12 +332,9 @@ public record Deployments(Store store) {
     return recorded.get();
   }
 
-  /** Ends the deployment that is being built, and returns whether there was one to end. */
-  public boolean cancel() {
-    return cancel(Long.MAX_VALUE);
-  }
-
-  /** As {@link #cancel()}, unless that deployment has a higher number. */
+  /**
+   * Ends the deployment that is being built, unless its number is higher. Returns whether it did.
+   */
   public boolean cancel(long upTo) {
     var cause = new DeltaForgeException(ErrorCode.CANCELLED, "The deployment was cancelled.");
     return underWay()
@@ -615,9 +614,5 @@ public record Deployments(Store store) {
   private static boolean isOfOneDeployment(JobCode one, JobCode other) {
     return JobIdentity.areOfOneDeployment(one.identity(), other.identity())
         && JobBinding.of(one).answers().equals(JobBinding.of(other).answers());
-  }
-
-  private static boolean isSame(JobCode one, JobCode other) {
-    return one.identity().equals(other.identity());
   }
 }

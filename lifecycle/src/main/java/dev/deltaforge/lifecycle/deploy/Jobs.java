@@ -50,17 +50,15 @@ public final class Jobs {
    */
   public static JobCode deploy(
       Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
-    CandidateJob candidate = new CandidateJob(JobOrigin.of(pipeline, jars, parameters));
+    CandidateJob candidate = new CandidateJob(JobOrigin.of(pipeline, JobSpec.of(jars, parameters)));
     bind(store, candidate, "");
-    return deploy(store, candidate);
-  }
-
-  /** Deploys a job as it was last {@linkplain #preview previewed}, if it was. */
-  public static JobCode deploy(Store store, CandidateJob candidate) {
     return deploy(store, candidate, OptionalLong.empty(), head -> {});
   }
 
-  /** {@code check} may refuse the job, given the version that it is about to follow. */
+  /**
+   * Deploys a job as it was last {@linkplain #preview previewed}, if it was. {@code check} may
+   * refuse the job, given the version that it is about to follow.
+   */
   static JobCode deploy(
       Store store, CandidateJob candidate, OptionalLong follows, Consumer<Version> check) {
     new Deployments(store).settleIfFailed();

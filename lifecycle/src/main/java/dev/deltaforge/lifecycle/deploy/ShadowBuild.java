@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -96,7 +97,8 @@ final class ShadowBuild implements AutoCloseable {
         || batches.stream().anyMatch(AutoQuarantine::isAutomatic)
         || !AnswerSets.in(store.state(head.number())).isEmpty()) {
       long start = System.nanoTime();
-      Batch forward = Batch.of("", "", "", Instant.EPOCH, new Operation.Rollback(head.number()));
+      Batch forward =
+          Batch.of("", "", "", Instant.EPOCH, new Operation.Rollback(head.number(), Map.of()));
       RunResult later =
           compute(
               new NextVersion(branch.draft(asOwn(reached)), outcome.state()),

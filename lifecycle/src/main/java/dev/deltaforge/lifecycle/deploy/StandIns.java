@@ -99,7 +99,9 @@ final class StandIns {
         JobIdentity.with(code, PlanFingerprint.NONE, deployment.bound().revision()),
         new Graph(inputs, List.of(), StandIns.class.getClassLoader()),
         deployment.className(),
-        deployment.jars());
+        deployment.jars(),
+        PlanFingerprint.NONE,
+        Map.of());
   }
 
   /** Returns false if no class in the job's jars names such a method. */

@@ -56,7 +56,14 @@ final class RestoredParts implements InputDifference.Lines {
   /** Ends the current part, and returns all so far. */
   List<Part> finish() {
     if (lines > 0) {
-      parts.add(new Part(index.finish().orElseThrow(), bodies.finish().orElseThrow(), rawBytes));
+      parts.add(
+          new Part(
+              index.finish().orElseThrow(),
+              bodies.finish().orElseThrow(),
+              rawBytes,
+              null,
+              null,
+              null));
       lines = 0;
       rawBytes = 0;
     }

@@ -165,7 +165,12 @@ final class ChangingStore implements AutoCloseable {
    */
   RunReport build(Runnable meanwhile) {
     Runner interrupted = new Interrupted(runner, meanwhile);
-    return new DeploymentRunner(store, Lifecycle.engine(store, runner), interrupted, interrupted)
+    return new DeploymentRunner(
+            store,
+            Lifecycle.engine(store, runner),
+            interrupted,
+            interrupted,
+            store::hasLivingBranch)
         .buildInBackground(Progress.IGNORED)
         .orElseThrow();
   }

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.Lifecycle;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
@@ -82,7 +83,8 @@ class ContextLoaderTest {
 
       ingest.submit(Submission.fresh(), List.of(batch(1)));
       engine.run(job, Mode.FULL);
-      ingest.submit(Submission.fresh(), List.of(batch(2).toString()), Optional.of(runner));
+      ingest.submit(
+          JointBatch.of(Submission.fresh(), List.of(batch(2).toString())), Optional.of(runner));
 
       assertThat(engine.run(job, Mode.INCREMENTAL).mode()).isEqualTo(Mode.INCREMENTAL);
       assertThat(engine.verify(job, 2).ok()).isTrue();

@@ -121,7 +121,7 @@ class CostlyVersionsTest {
   void aMapWithoutALabelIsRefused() throws IOException {
     Path jar = jar(SOURCE.replace("LABEL", ""));
 
-    assertThatThrownBy(() -> new Deployer("Mine", List.of(jar), parameters()))
+    assertThatThrownBy(() -> new Deployer("Mine", JobSpec.of(List.of(jar), parameters())))
         .hasMessageContaining("'ask' has no version label");
   }
 
@@ -262,7 +262,7 @@ class CostlyVersionsTest {
   void theOperatorsWordEndsWithACancelledDeployment() throws IOException {
     build(labelled(SOURCE, "one"));
     labelled(edit(SOURCE, "body"), "one").keepingAnswersOf(List.of("ask")).deployTo(store);
-    assertThat(new Deployments(store).cancel()).isTrue();
+    assertThat(new Deployments(store).cancel(Long.MAX_VALUE)).isTrue();
 
     assertRefused(labelled(edit(SOURCE, "body"), "one"));
     labelled(edit(SOURCE, "downstream"), "one").deployTo(store);
@@ -274,7 +274,7 @@ class CostlyVersionsTest {
   void answersThatCameAfterDeployHadLookedAreCheckedByTheBuild(String edited) throws IOException {
     labelled(SOURCE, "one").deployTo(store);
     Path jar = jar(edit(SOURCE, edited).replace("LABEL", ".version(\"one\")"));
-    var next = new CandidateJob(JobOrigin.of("Mine", List.of(jar), parameters()));
+    var next = new CandidateJob(JobOrigin.of("Mine", JobSpec.of(List.of(jar), parameters())));
     Jobs.deploy(
         store,
         next,
@@ -446,11 +446,13 @@ class CostlyVersionsTest {
   private String storeAsEarlierReleases(String source) throws IOException {
     CandidateJob job =
         new CandidateJob(
-            JobOrigin.of("Mine", List.of(jar(source.replace("LABEL", ""))), parameters()));
+            JobOrigin.of(
+                "Mine", JobSpec.of(List.of(jar(source.replace("LABEL", ""))), parameters())));
     labelled(SOURCE, "any").deployTo(store);
     words.put("notes", "1", "fox");
     // This passes over the deployer's own check, and so stores the job before it fails to load it.
-    assertThatThrownBy(() -> Jobs.deploy(store, job)).hasMessageContaining("no version label");
+    assertThatThrownBy(() -> Jobs.deploy(store, job, OptionalLong.empty(), head -> {}))
+        .hasMessageContaining("no version label");
     try (var runner = new ThreadRunner(store.storage(), 1, BlockCache.NONE)) {
       Lifecycle.engine(store, runner).run(job.asJob(), Mode.FULL);
     }
@@ -468,7 +470,7 @@ class CostlyVersionsTest {
 
   private Deployer labelled(String source, String label) throws IOException {
     Path jar = jar(source.replace("LABEL", ".version(\"" + label + "\")"));
-    return new Deployer("Mine", List.of(jar), parameters());
+    return new Deployer("Mine", JobSpec.of(List.of(jar), parameters()));
   }
 
   private static String edit(String source, String text) {

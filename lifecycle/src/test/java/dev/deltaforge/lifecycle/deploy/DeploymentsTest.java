@@ -126,10 +126,11 @@ class DeploymentsTest {
 
     long newest = other.deployments.list().get(0).number();
     assertThat(other.deployments.cancel(newest - 1)).as("one that was held up").isFalse();
-    assertThat(one.build(() -> assertThat(other.deployments.cancel()).isTrue())).isEmpty();
+    assertThat(one.build(() -> assertThat(other.deployments.cancel(Long.MAX_VALUE)).isTrue()))
+        .isEmpty();
 
     assertThat(one.states()).containsExactly("failed", "live");
-    assertThat(one.deployments.cancel()).isFalse();
+    assertThat(one.deployments.cancel(Long.MAX_VALUE)).isFalse();
     assertThat(one.tick().mode()).isEqualTo(Mode.INCREMENTAL);
     assertThat(jobs()).containsOnly("first");
   }

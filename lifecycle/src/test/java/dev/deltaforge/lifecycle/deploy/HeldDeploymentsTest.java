@@ -136,7 +136,7 @@ class HeldDeploymentsTest {
       one.submit("notes", "fox");
       assertThatThrownBy(one::run).hasMessageContaining("holds deployment");
     }
-    assertThat(one.deployments.cancel()).isTrue();
+    assertThat(one.deployments.cancel(Long.MAX_VALUE)).isTrue();
     one.submit("notes", "wasp");
     String shown = held();
     one.submit("notes", "owl");

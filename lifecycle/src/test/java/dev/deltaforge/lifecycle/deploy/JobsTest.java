@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.engine.job.Bundle;
 import dev.deltaforge.engine.job.BundleFile;
+import dev.deltaforge.engine.job.Declarations;
 import dev.deltaforge.engine.job.JobBinding;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.job.JobLoader;
+import dev.deltaforge.engine.job.Region;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -104,7 +106,15 @@ class JobsTest {
     assertThat(Jobs.current(store)).isEqualTo(deployed);
     assertThat(
             JobLoader.define(
-                    store.storage(), "Mine", Bundle.of(deployed.jars(), Map.of()), JobBinding.NONE)
+                    store.storage(),
+                    "Mine",
+                    new Bundle(
+                        deployed.jars(),
+                        Map.of(),
+                        Map.of(),
+                        Declarations.NONE,
+                        Region.ofThisProcess()),
+                    JobBinding.NONE)
                 .identity())
         .isEqualTo(deployed.identity());
   }
@@ -180,7 +190,7 @@ class JobsTest {
       process.put(Jobs.current(store).input(Optional.empty()).name(), "a", "");
       process.run();
       Jobs.deploy(store, "mine", List.of());
-      process.deployments.cancel();
+      process.deployments.cancel(Long.MAX_VALUE);
 
       beOn("new");
       Jobs.followUpgrade(store);
@@ -189,7 +199,7 @@ class JobsTest {
       Jobs.deploy(store, "mine", List.of());
       process.run();
       Jobs.deploy(store, "Mine", own);
-      process.deployments.cancel();
+      process.deployments.cancel(Long.MAX_VALUE);
 
       beOn("newer");
       Jobs.followUpgrade(store);
@@ -279,11 +289,12 @@ class JobsTest {
     List<Path> jars = List.of(build(jar, "String id", "no spaces"));
 
     assertThatThrownBy(() -> Jobs.current(store)).hasMessageContaining("has no job");
-    assertThatThrownBy(() -> new Deployer("mnie", jars, Map.of()))
+    assertThatThrownBy(() -> new Deployer("mnie", JobSpec.of(jars, Map.of())))
         .hasMessageContaining("Did you mean 'mine'?");
-    assertThatThrownBy(() -> new Deployer("mine", jars, Map.of()))
+    assertThatThrownBy(() -> new Deployer("mine", JobSpec.of(jars, Map.of())))
         .hasMessageContaining("'no spaces'");
-    assertThatThrownBy(() -> new Deployer("mine", List.of(folder.resolve("absent.jar")), Map.of()))
+    assertThatThrownBy(
+            () -> new Deployer("mine", JobSpec.of(List.of(folder.resolve("absent.jar")), Map.of())))
         .hasMessageContaining("There is no jar at");
   }
 

@@ -118,7 +118,7 @@ class JobsThatAreNotLiveTest {
     start();
     deploy("rows=AsLong");
     StagedBatch staged = stage("rows", AS_LONG);
-    process.deployments.cancel();
+    process.deployments.cancel(Long.MAX_VALUE);
 
     assertThatThrownBy(() -> accept("rows", staged)).hasMessageContaining("retired");
     submit("rows", "{'id':'a','lang':'not kept'}");
@@ -153,7 +153,7 @@ class JobsThatAreNotLiveTest {
     process.run();
     deploy("rows=Wider");
     submit("rows", AS_LONG);
-    process.deployments.cancel();
+    process.deployments.cancel(Long.MAX_VALUE);
 
     assertThatThrownBy(() -> deploy("rows=AsText")).hasMessageContaining("may have it as long");
     process.run();
@@ -166,7 +166,7 @@ class JobsThatAreNotLiveTest {
     deploy("rows=AsLong");
     process.run();
     deploy("rows=Wider");
-    process.deployments.cancel();
+    process.deployments.cancel(Long.MAX_VALUE);
 
     assertThatThrownBy(() -> deploy("rows=AsText")).hasMessageContaining("may have it as long");
     submit("rows", AS_LONG);
@@ -186,7 +186,7 @@ class JobsThatAreNotLiveTest {
     store.clean(1);
     editSchemas(rows -> ((ObjectNode) rows.get("usage")).put("written", 0));
 
-    process.deployments.cancel();
+    process.deployments.cancel(Long.MAX_VALUE);
 
     assertThat(schema("rows").number()).isEqualTo(1);
     assertThatThrownBy(() -> deploy("rows=AsText")).hasMessageContaining("may have it as long");
@@ -206,7 +206,7 @@ class JobsThatAreNotLiveTest {
     try (Upload refused = store.upload()) {
       assertThat(SchemaRetirement.claim(store, "rows", 1, refused.number())).isTrue();
     }
-    process.deployments.cancel();
+    process.deployments.cancel(Long.MAX_VALUE);
 
     site.ingest.accept(Submission.fresh(), List.of(file));
     process.run();
@@ -223,7 +223,7 @@ class JobsThatAreNotLiveTest {
     submit("rows", AS_LONG);
     editSchemas(rows -> ((ObjectNode) rows.get("usage")).put("written", 0));
 
-    process.deployments.cancel();
+    process.deployments.cancel(Long.MAX_VALUE);
 
     process.publish(Mode.AUTO);
     assertThat(schema("rows").number()).isEqualTo(1);
@@ -234,7 +234,7 @@ class JobsThatAreNotLiveTest {
     start();
     JobCode first = deploy("memos=Numbered");
     StagedBatch staged = stage("memos", "{'id':1}");
-    process.deployments.cancel();
+    process.deployments.cancel(Long.MAX_VALUE);
 
     deploy("memos=AsText", "memoMarker=gone");
     assertThatThrownBy(() -> accept("memos", staged)).hasMessageContaining("retired");
@@ -252,7 +252,7 @@ class JobsThatAreNotLiveTest {
   void aJobThatIsCancelledJustAsItIsPublishedGetsItsFieldsBack() {
     start();
     JobCode late = deploy("rows=AsLong");
-    process.deployments.cancel();
+    process.deployments.cancel(Long.MAX_VALUE);
     site.run(late, Mode.AUTO);
 
     assertThat(process.deployments.seemsToBuild()).isTrue();
@@ -267,7 +267,7 @@ class JobsThatAreNotLiveTest {
   void aJobThatIsCancelledJustAsItIsPublishedBindsTheNextDeployment() {
     start();
     JobCode late = deploy("rows=AsLong");
-    process.deployments.cancel();
+    process.deployments.cancel(Long.MAX_VALUE);
     site.run(late, Mode.AUTO);
 
     assertThatThrownBy(() -> deploy("rows=AsText")).hasMessageContaining("may have it as long");
@@ -292,7 +292,7 @@ class JobsThatAreNotLiveTest {
   void aLateJobThatCannotReadItsSuccessorsBatchesPublishesNothingOfThem() {
     start();
     JobCode late = deploy("rows=AsLong");
-    process.deployments.cancel();
+    process.deployments.cancel(Long.MAX_VALUE);
     deploy("rows=AsText");
     site.run(late, Mode.AUTO);
     submit("rows", AS_TEXT);
@@ -331,7 +331,7 @@ class JobsThatAreNotLiveTest {
     deploy("rows=AsLong");
     editSchemas(rows -> assertThat(rows.remove("usage")).isNotNull());
 
-    process.deployments.cancel();
+    process.deployments.cancel(Long.MAX_VALUE);
 
     assertThat(schema("rows").number()).isEqualTo(1);
   }
@@ -387,7 +387,7 @@ class JobsThatAreNotLiveTest {
     start();
     var retired = loaderOf(Jobs.current(store));
     var cancelled = loaderOf(deploy("rows=AsLong"));
-    process.deployments.cancel();
+    process.deployments.cancel(Long.MAX_VALUE);
     var live = loaderOf(deploy("rows=AsText"));
     submit("rows", AS_TEXT);
     process.build();

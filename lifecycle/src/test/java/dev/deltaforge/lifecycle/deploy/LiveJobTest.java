@@ -153,7 +153,7 @@ class LiveJobTest {
     AtomicBoolean cancelled = new AtomicBoolean();
     Set<Boolean> outcomes = new HashSet<>();
     atEachStepOfABuild(
-        other -> cancelled.set(other.deployments.cancel()),
+        other -> cancelled.set(other.deployments.cancel(Long.MAX_VALUE)),
         after -> {
           outcomes.add(cancelled.get());
           assertThat(after.words()).contains(cancelled.get() ? "first-fox" : "second-fox");
@@ -358,11 +358,12 @@ class LiveJobTest {
     assertRefused(old, build("plug-in.jar", "1", "a", "Other"), "META-INF/services/Rule");
     var unused =
         new Deployer(
-            "Mine", List.of(old, build("same.jar", "1", "a"), library, library("2")), Map.of());
+            "Mine",
+            JobSpec.of(List.of(old, build("same.jar", "1", "a"), library, library("2")), Map.of()));
   }
 
   private static void assertRefused(Path one, Path other, String entry) {
-    assertThatThrownBy(() -> new Deployer("Mine", List.of(one, other), Map.of()))
+    assertThatThrownBy(() -> new Deployer("Mine", JobSpec.of(List.of(one, other), Map.of())))
         .isInstanceOfSatisfying(
             DeltaForgeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.BAD_USAGE))
         .hasMessageContaining("old.jar and " + other.getFileName())

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.engine.job.Declarations;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -383,7 +384,7 @@ class MachineFaultsTest {
   @Test
   void aFileThatCannotBeOpenedHasNoBadLine() throws IOException {
     deploy("");
-    LocalFile gone = new LocalFile(folder.resolve("gone.jsonl").toString());
+    LocalFile gone = new LocalFile(folder.resolve("gone.jsonl").toString(), false);
     try (Ingest ingest = Jobs.ingest(words.store, 1)) {
       assertUnavailable(
           () ->
@@ -478,7 +479,15 @@ class MachineFaultsTest {
   void aWorkerWithAnotherJavaIsUnavailable() throws IOException {
     JobCode job = deploy("");
     String identity = job.identity().replaceFirst(" java\\d+", " java11");
-    JobName name = JobName.of(new JobCode(identity, job.graph(), job.className(), job.jars()));
+    JobName name =
+        JobName.of(
+            new JobCode(
+                identity,
+                job.graph(),
+                job.className(),
+                job.jars(),
+                PlanFingerprint.NONE,
+                Map.of()));
 
     assertUnavailable(() -> name.load(words.store.storage()), "same versions of Java");
   }

@@ -131,7 +131,7 @@ class MarkersTest {
     site.ingest.accept(slow, files);
     assertThat(lastPart().markers().count()).isOne();
 
-    Limits tiny = new Limits(9, 9, 500, 9, 16);
+    Limits tiny = new Limits(9, 9, 500, 9, 16, Long.MAX_VALUE);
     try (Store sliced = Store.open(new LocalStorage(folder.resolve("store")), tiny);
         ThreadRunner runner = new ThreadRunner(sliced.storage(), 1)) {
       assertThat(Lifecycle.engine(sliced, runner).run(Jobs.current(sliced), mode).reason())
@@ -146,7 +146,7 @@ class MarkersTest {
     site.submit(line(1, "a"));
     site.submit(line(2, "a"));
 
-    Limits oneRecord = new Limits(9, 9, 3000, 9, 16);
+    Limits oneRecord = new Limits(9, 9, 3000, 9, 16, Long.MAX_VALUE);
     try (Store small = Store.open(new LocalStorage(folder.resolve("store")), oneRecord);
         ThreadRunner runner = new ThreadRunner(small.storage(), 1)) {
       assertThat(Lifecycle.engine(small, runner).run(Jobs.current(small), Mode.AUTO).version())
@@ -492,7 +492,7 @@ class MarkersTest {
   @MethodSource("seeds")
   void slowUploadsAreExactInBoundedAndSlicedRunsAndWithoutLeases(long seed) {
     site.close();
-    Limits small = new Limits(1000, 2, 1000, 1, 2);
+    Limits small = new Limits(1000, 2, 1000, 1, 2, Long.MAX_VALUE);
     site = new ChangingStore(folder, Store.open(new LocalStorage(folder.resolve("store")), small));
     checkRandomHistory(seed, /* leasesLapse= */ true);
   }

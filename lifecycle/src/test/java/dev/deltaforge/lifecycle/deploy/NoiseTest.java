@@ -285,7 +285,7 @@ class NoiseTest {
   @Test
   void aCancelledChangeLeavesTheLiveFunctionAtWork() {
     site.deploy(2);
-    new Deployments(site.store).cancel();
+    new Deployments(site.store).cancel(Long.MAX_VALUE);
 
     assertThat(site.send(line("one", SECOND)).noise()).isOne();
   }

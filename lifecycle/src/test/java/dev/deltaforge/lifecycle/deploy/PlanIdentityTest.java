@@ -221,7 +221,8 @@ class PlanIdentityTest {
   void aProcessThatDeclaresAnInputOtherwiseThanItWasDeployedIsRefused(String change) {
     try (Store other = Store.create(new LocalStorage(folder.resolve("other")), 2)) {
       // Unlike Jobs.deploy, this leaves the job unloaded, as it is in another process.
-      new DeploymentWriter(other, new CandidateJob(JobOrigin.of("Mine", List.of(jar), Map.of())))
+      new DeploymentWriter(
+              other, new CandidateJob(JobOrigin.of("Mine", JobSpec.of(List.of(jar), Map.of()))))
           .make(OptionalLong.empty(), head -> {});
       set(change);
 

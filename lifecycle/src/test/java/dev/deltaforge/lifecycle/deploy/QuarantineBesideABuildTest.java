@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -85,7 +86,7 @@ class QuarantineBesideABuildTest {
     try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
         ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
       Engine engine = Lifecycle.engine(store, runner, new PoisonPolicy(1));
-      var command = new DeploymentRunner(store, engine, runner, runner);
+      var command = new DeploymentRunner(store, engine, runner, runner, store::hasLivingBranch);
       Jobs.deploy(store, "Mine", jars, Map.of("inputs", "old"));
       submit(store, "old", "a");
       if (hasVersion) {
@@ -113,7 +114,7 @@ class QuarantineBesideABuildTest {
     try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
         ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
       Engine engine = Lifecycle.engine(store, runner, new PoisonPolicy(1));
-      var command = new DeploymentRunner(store, engine, runner, runner);
+      var command = new DeploymentRunner(store, engine, runner, runner, store::hasLivingBranch);
       Jobs.deploy(store, "Mine", jars, Map.of("inputs", "old"));
       submit(store, "old", "a");
       command.runOnce(Mode.AUTO, Progress.IGNORED);
@@ -133,7 +134,7 @@ class QuarantineBesideABuildTest {
       Throwable failure =
           catchThrowable(
               () ->
-                  new DeploymentRunner(store, away, runner, runner)
+                  new DeploymentRunner(store, away, runner, runner, store::hasLivingBranch)
                       .runOnce(Mode.AUTO, Progress.IGNORED));
       command.runOnce(Mode.AUTO, Progress.IGNORED);
 
@@ -151,11 +152,19 @@ class QuarantineBesideABuildTest {
         ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
       Engine engine = Lifecycle.engine(store, runner, new PoisonPolicy(1));
       JobCode live = Jobs.deploy(store, "Mine", old, Map.of("inputs", "old"));
-      var command = new DeploymentRunner(store, engine, runner, runner);
+      var command = new DeploymentRunner(store, engine, runner, runner, store::hasLivingBranch);
       submit(store, "old", "a");
       command.runOnce(Mode.AUTO, Progress.IGNORED);
       String onOlderJava = live.identity().replaceFirst(" java\\d+", " java11");
-      engine.run(new JobCode(onOlderJava, live.graph(), live.className(), live.jars()), Mode.AUTO);
+      engine.run(
+          new JobCode(
+              onOlderJava,
+              live.graph(),
+              live.className(),
+              live.jars(),
+              PlanFingerprint.NONE,
+              Map.of()),
+          Mode.AUTO);
       Jobs.deploy(store, "Mine", next, Map.of("inputs", "old"));
       submit(store, "old", Files.createDirectories(folder.resolve("poison/go")).getParent());
 

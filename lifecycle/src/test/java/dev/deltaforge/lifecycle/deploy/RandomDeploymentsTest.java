@@ -196,7 +196,7 @@ class RandomDeploymentsTest {
 
   private void cancel() {
     steps.add("cancel");
-    trial.process.deployments.cancel();
+    trial.process.deployments.cancel(Long.MAX_VALUE);
   }
 
   private void publish() {

@@ -141,7 +141,7 @@ class RandomRetirementsTest {
 
   private void cancel() {
     steps.add("cancel");
-    assertThat(process.deployments.cancel()).isEqualTo(building != null);
+    assertThat(process.deployments.cancel(Long.MAX_VALUE)).isEqualTo(building != null);
     building = null;
   }
 

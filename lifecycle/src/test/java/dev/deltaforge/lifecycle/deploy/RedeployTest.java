@@ -79,6 +79,6 @@ class RedeployTest {
   }
 
   private Deployer deployer(String prefix) {
-    return new Deployer("Mine", List.of(jar), Map.of("prefix", prefix));
+    return new Deployer("Mine", JobSpec.of(List.of(jar), Map.of("prefix", prefix)));
   }
 }

@@ -59,7 +59,7 @@ class RetirementEveryStepIT {
 
     void on(Store store) {
       if (this == CANCEL) {
-        new Deployments(store).cancel();
+        new Deployments(store).cancel(Long.MAX_VALUE);
       } else {
         var unused = tryCorrectedJob(store);
       }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -25,6 +26,7 @@ import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -145,7 +147,15 @@ class SchemaChangesTest {
     start(PLAIN, "{'id':'a','size':1}");
     JobCode job = site.deploy(WITHOUT_SIZE);
     String beforeUpgrade = job.identity().replaceFirst("state\\d+", "state0") + "0";
-    site.run(new JobCode(beforeUpgrade, job.graph(), job.className(), job.jars()), Mode.FULL);
+    site.run(
+        new JobCode(
+            beforeUpgrade,
+            job.graph(),
+            job.className(),
+            job.jars(),
+            PlanFingerprint.NONE,
+            Map.of()),
+        Mode.FULL);
 
     site.submit("{'id':'b'}");
     site.run();

@@ -45,7 +45,7 @@ class SharedPlanTest {
   @BeforeEach
   void load(@TempDir Path folder) throws IOException {
     Path jar = JobJars.build(folder, folder.resolve("mine.jar"), SOURCE);
-    job = new CandidateJob(JobOrigin.of("Mine", List.of(jar), Map.of()));
+    job = new CandidateJob(JobOrigin.of("Mine", JobSpec.of(List.of(jar), Map.of())));
     graph = job.graph();
   }
 
@@ -69,7 +69,7 @@ class SharedPlanTest {
     Plan.of(graph);
 
     String key = CostlyVersions.keyOf(CostlyVersions.mapsOf(graph).get(0));
-    job.bind(new JobBinding("", Map.of(key, "00000000000000aa")));
+    job.bind(new JobBinding("", Map.of(key, "00000000000000aa"), Map.of()));
 
     assertThat(Plan.of(graph).planNodes())
         .anyMatch(it -> it.operator().sets().contains(AnswerSets.of("ask", "00000000000000aa")));

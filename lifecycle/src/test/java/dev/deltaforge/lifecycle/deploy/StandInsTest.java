@@ -85,7 +85,7 @@ class StandInsTest {
     assertThatThrownBy(() -> submit("{'id':'c','size':3000000000}"))
         .hasMessageContaining("must also suit the job before");
     submit("{'id':'b','size':3,'tag':'dropped'}");
-    assertThat(words.deployments.cancel()).isTrue();
+    assertThat(words.deployments.cancel(Long.MAX_VALUE)).isTrue();
 
     assertRows("{'id':'a','size':1},{'id':'b','size':3}");
   }
@@ -109,7 +109,7 @@ class StandInsTest {
     words.run();
     refuse("second");
     deploy("cancelled", "long size");
-    assertThat(words.deployments.cancel()).isTrue();
+    assertThat(words.deployments.cancel(Long.MAX_VALUE)).isTrue();
 
     submit("{'id':'b','size':3,'tag':'kept'}");
     deploy("mended", WIDE);

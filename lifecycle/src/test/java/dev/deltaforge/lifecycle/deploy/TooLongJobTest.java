@@ -38,8 +38,8 @@ class TooLongJobTest {
   void aJobOfTooManyStagesIsRefusedBeforeItHasAStore(@TempDir Path folder) throws IOException {
     List<Path> jar = List.of(JobJars.build(folder, folder.resolve("mine.jar"), SOURCE));
 
-    new Deployer("Mine", jar, Map.of("loops", "4"));
-    assertThatThrownBy(() -> new Deployer("Mine", jar, Map.of("loops", "5")))
+    new Deployer("Mine", JobSpec.of(jar, Map.of("loops", "4")));
+    assertThatThrownBy(() -> new Deployer("Mine", JobSpec.of(jar, Map.of("loops", "5"))))
         .hasMessageContaining("4096 stages");
   }
 
@@ -47,8 +47,9 @@ class TooLongJobTest {
   void soIsTooLongAChainOfSteps(@TempDir Path folder) throws IOException {
     List<Path> jar = List.of(JobJars.build(folder, folder.resolve("mine.jar"), SOURCE));
 
-    new Deployer("Mine", jar, Map.of("loops", "0", "steps", "300"));
-    assertThatThrownBy(() -> new Deployer("Mine", jar, Map.of("loops", "0", "steps", "2080")))
+    new Deployer("Mine", JobSpec.of(jar, Map.of("loops", "0", "steps", "300")));
+    assertThatThrownBy(
+            () -> new Deployer("Mine", JobSpec.of(jar, Map.of("loops", "0", "steps", "2080"))))
         .hasMessageContaining("750 steps");
   }
 }

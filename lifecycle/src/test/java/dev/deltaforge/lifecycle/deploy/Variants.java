@@ -65,7 +65,9 @@ record Variants(Path jar) {
 
   JobCode preview(Store store, String... parameters) {
     return Jobs.preview(
-        store, new CandidateJob(JobOrigin.of("Mine", List.of(jar), parse(parameters))), "");
+        store,
+        new CandidateJob(JobOrigin.of("Mine", JobSpec.of(List.of(jar), parse(parameters)))),
+        "");
   }
 
   private static Map<String, String> parse(String... parameters) {

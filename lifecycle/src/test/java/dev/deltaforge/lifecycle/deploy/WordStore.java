@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.engine.task.Runner;
@@ -27,6 +28,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -166,7 +168,9 @@ final class WordStore implements AutoCloseable {
   void publishOnOlderJava() {
     JobCode live = deployments.publisher().orElseThrow();
     String identity = live.identity().replaceFirst(" java\\d+", " java11");
-    publishWithoutPhases(new JobCode(identity, live.graph(), live.className(), live.jars()));
+    publishWithoutPhases(
+        new JobCode(
+            identity, live.graph(), live.className(), live.jars(), PlanFingerprint.NONE, Map.of()));
   }
 
   void compact() {
@@ -246,6 +250,6 @@ final class WordStore implements AutoCloseable {
 
   DeploymentRunner deploymentRunner(Runnable... meanwhile) {
     Runner interrupted = new Interrupted(runner, meanwhile);
-    return new DeploymentRunner(store, engine, interrupted, interrupted);
+    return new DeploymentRunner(store, engine, interrupted, interrupted, store::hasLivingBranch);
   }
 }

@@ -1009,7 +1009,7 @@ class KafkaSourceIT {
     var to =
         new SourcePosition(batch, Instant.now(), "kafka:", "books", point, List.of(), null, null);
     try (Upload upload = library.store.upload()) {
-      upload.accept(new SourceMove("in", null, to).alone(batch));
+      upload.accept(new SourceMove("in", null, to, List.of(), null).alone(batch));
     }
   }
 

@@ -165,7 +165,7 @@ final class SourceThroughput {
                     16 << 20));
         var lines =
             new BufferedReader(
-                new InputStreamReader(new LocalFile(file.getPath()).decompress(), UTF_8))) {
+                new InputStreamReader(new LocalFile(file.getPath(), false).decompress(), UTF_8))) {
       for (Future<?> sent :
           lines
               .lines()

@@ -41,10 +41,6 @@ public record ListenAddress(
     }
   }
 
-  public ListenAddress(String host, int port, Tokens tokens, Optional<Tls> tls) {
-    this(host, port, tokens, tls, Optional.empty());
-  }
-
   String url(int boundPort) {
     String name =
         callable(

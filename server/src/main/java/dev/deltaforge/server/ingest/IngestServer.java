@@ -5,6 +5,7 @@ import static dev.deltaforge.server.http.AccessRole.ANYONE;
 import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
 
+import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.KeptKeys;
@@ -67,7 +68,7 @@ public final class IngestServer implements AutoCloseable {
       List<String> servers,
       ListenAddress address,
       Optional<ResidentWorker.Settings> tasks) {
-    var peers = new Peers(store, address.tokens());
+    var peers = new Peers(store, address.tokens(), Release.OWN);
     worker = tasks.map(settings -> new ResidentWorker(store, peers, address.host(), settings));
     peers.serve(
         ResidentWorker.TOPIC, String.class, url -> worker.map(it -> it.describe(url)).orElse(null));

@@ -104,10 +104,6 @@ public final class Peers {
     }
   }
 
-  public Peers(Store store, Tokens tokens) {
-    this(store, tokens, Release.OWN);
-  }
-
   /** Its calls say that they are from this release. */
   public Peers(Store store, Tokens tokens, String release) {
     this.release = release;

@@ -511,7 +511,7 @@ public class LocalService implements Service {
   @Override
   public ConsumerStatus saveConsumer(
       String name, long version, String versionId, ConsumerLimit limit) {
-    return store.consumers().save(name, version, versionId, limit);
+    return store.consumers().save(name, version, versionId, limit, Revisions.ALL_SEEN);
   }
 
   @Override
@@ -586,7 +586,7 @@ public class LocalService implements Service {
               runner,
               engine,
               Lifecycle.engine(store, background),
-              new DeploymentRunner(store, engine, foreground, background));
+              new DeploymentRunner(store, engine, foreground, background, store::hasLivingBranch));
       connection.set(held);
       if (closed) {
         disconnect();

@@ -44,7 +44,8 @@ class ProblemsTest {
 
   private static HttpResponse<String> ask(Handler handler, String path) throws Exception {
     var limiter = new RequestLimiter("requests", 1, 1, Duration.ofMinutes(1));
-    var address = new ListenAddress("127.0.0.1", 0, new Tokens(Map.of()), Optional.empty());
+    var address =
+        new ListenAddress("127.0.0.1", 0, new Tokens(Map.of()), Optional.empty(), Optional.empty());
     var routes = List.of(new Route(GET, "/route", AccessRole.ANYONE, limiter, handler));
     try (var listener = new Listener(address, routes, new Metrics())) {
       return HttpClient.newHttpClient()

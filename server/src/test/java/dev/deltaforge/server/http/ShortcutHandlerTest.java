@@ -32,7 +32,8 @@ class ShortcutHandlerTest {
             request -> request.result("by the route"),
             Optional.of(shortcut));
     var address =
-        new ListenAddress("127.0.0.1", 0, new AccessCheck.Tokens(Map.of()), Optional.empty());
+        new ListenAddress(
+            "127.0.0.1", 0, new AccessCheck.Tokens(Map.of()), Optional.empty(), Optional.empty());
     try (var listener = new Listener(address, List.of(route), new Metrics());
         var client =
             new Socket(InetAddress.getLoopbackAddress(), URI.create(listener.url()).getPort())) {

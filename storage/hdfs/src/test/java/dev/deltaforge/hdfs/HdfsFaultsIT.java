@@ -406,7 +406,7 @@ class HdfsFaultsIT {
   }
 
   private static void commitEmpty(Draft draft) {
-    draft.commit(Fixtures.after(draft.base(), List.of()), State.EMPTY);
+    draft.commit(Fixtures.after(draft.base(), List.of()), State.EMPTY, List.of());
   }
 
   @Test

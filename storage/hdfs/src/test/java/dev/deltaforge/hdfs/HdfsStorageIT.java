@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.security.PrivilegedExceptionAction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
@@ -144,7 +145,8 @@ class HdfsStorageIT extends FolderStorageContract {
       storage.makeFolder("first");
       storage.putIfAbsent("first/file", new byte[1]);
       storage.markAsOriginal("first");
-      new FolderCopier(storage, storage, path -> false).update("first", "copy");
+      new FolderCopier(storage, storage, path -> false, Optional.empty(), true)
+          .update("first", "copy");
       storage.move("first", "renamed");
 
       assertThat(storage.provenance("renamed")).isEqualTo(Provenance.ORIGINAL);
@@ -203,7 +205,8 @@ class HdfsStorageIT extends FolderStorageContract {
       storage.putIfAbsent("there", new byte[10]);
 
       List<Set<String>> holders =
-          storage.holders(List.of(new FilePosition("missing", 0), new FilePosition("there", 9)));
+          storage.holders(
+              List.of(new FilePosition("missing", 0, 1), new FilePosition("there", 9, 1)));
 
       assertThat(holders.get(0)).isEmpty();
       assertThat(holders.get(1)).contains("127.0.0.1");

@@ -15,6 +15,7 @@ import dev.deltaforge.s3server.Relay.Fate;
 import dev.deltaforge.s3server.S3Server;
 import dev.deltaforge.store.Fixtures;
 import dev.deltaforge.store.Retention;
+import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.io.Storage;
@@ -208,7 +209,7 @@ class LateRequestsTest {
             request.target().contains("?delete") && deletes.getAndIncrement() % 2 == 0
                 ? Fate.LATE
                 : Fate.PASS);
-    Store.open(target).clean(new Retention(1, Duration.ZERO));
+    Store.open(target).clean(RetentionOptions.of(new Retention(1, Duration.ZERO)));
     relay.heal();
     submit(store, "since");
     Throwable refusal = catchThrowable(() -> store.restoreTo(target, backup, copy -> {}));

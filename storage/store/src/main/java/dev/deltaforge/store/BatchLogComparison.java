@@ -78,7 +78,7 @@ public final class BatchLogComparison {
    * Has repeats answered as in the store that this is a copy of: its refusals, and URLs to fetch.
    */
   public void copyAnswersFrom(Store original) {
-    new FolderCopier(original.storage(), store.storage(), path -> false)
+    new FolderCopier(original.storage(), store.storage(), path -> false, Optional.empty(), true)
         .update(Folders.REFETCH, Folders.REFETCH);
     Set<Refusal> lacking = original.history().refusals();
     lacking.removeAll(refusals());

@@ -93,11 +93,6 @@ public final class Consumers {
     }
   }
 
-  /** As the other {@code save}, for a call within this process. */
-  public ConsumerStatus save(String name, long version, String versionId, ConsumerLimit limit) {
-    return save(name, version, versionId, limit, Revisions.ALL_SEEN);
-  }
-
   /**
    * Records the version that a consumer has, and adds the consumer if it is new. Throws {@code
    * EXPIRED} unless the store keeps that version.

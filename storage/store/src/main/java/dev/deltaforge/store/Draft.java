@@ -113,15 +113,9 @@ public final class Draft implements AutoCloseable {
    * Publishes the version, or throws {@code LOST_RACE}. Its state may name finished files of this
    * draft, and files that the base names. After {@code UNAVAILABLE} the outcome is unknown: close
    * the draft, and start again from the head.
-   */
-  public void commit(Version version, State state) {
-    commit(version, state, List.of());
-  }
-
-  /**
-   * As {@link #commit(Version, State)}, and lets clean-up free the files that compaction replaced.
    *
-   * @param written the segments that the run added, apart from those that compaction wrote
+   * @param written the segments that the run added, apart from those that compaction wrote, so that
+   *     clean-up can free the files that compaction replaced
    */
   public synchronized void commit(Version version, State state, Collection<Segment> written) {
     SavedState before = check(version);

@@ -31,12 +31,6 @@ public record Limits(
   /** By default, a folder on HDFS holds little more than so many uploads. */
   private static final long MOST_BACKLOG = 1_000_000;
 
-  /** Sets no limit on parts. */
-  public Limits(
-      long backlog, long runBatches, long runBytesPerCore, long listedBatches, long manifestItems) {
-    this(backlog, runBatches, runBytesPerCore, listedBatches, manifestItems, Long.MAX_VALUE);
-  }
-
   /** Returns the limits that suit the heap, but for those that system properties set. */
   public static Limits ofThisProcess() {
     // Setting deltaforge.backlog: the most pending batches. By default one for each 2.5 KB of heap

@@ -16,8 +16,4 @@ public record Retention(int versions, Duration age) {
       throw new DeltaForgeException(ErrorCode.BAD_USAGE, "At least one version must be kept.");
     }
   }
-
-  public static Retention newest(int versions) {
-    return new Retention(versions, Duration.ZERO);
-  }
 }

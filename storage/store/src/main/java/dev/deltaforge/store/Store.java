@@ -30,6 +30,7 @@ import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.store.model.Version;
 import java.nio.charset.StandardCharsets;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -600,12 +601,10 @@ public final class Store implements AutoCloseable {
     return drafts;
   }
 
-  /** Starts a state that grows from the newest version, while later ones are published. */
-  public Branch branch() {
-    return branch(UUID.randomUUID().toString());
-  }
-
-  /** As {@link #branch()}, but joins one for the same purpose, if that has {@link Checkpoints}. */
+  /**
+   * Starts a state that grows from the newest version, while later ones are published. Joins one
+   * for the same purpose, if that has {@link Checkpoints}.
+   */
   public Branch branch(String purpose) {
     logs.versions().prepareToPublish(clock.instant());
     return new Branch(storage, logs, drafts, clock, limits, purpose);
@@ -634,15 +633,13 @@ public final class Store implements AutoCloseable {
 
   /** Expires all but the newest versions and the pinned, and deletes what nothing can name. */
   public CleanUp clean(int keepVersions) {
-    return clean(Retention.newest(keepVersions));
+    return clean(RetentionOptions.of(new Retention(keepVersions, Duration.ZERO)));
   }
 
-  /** Expires all but the retained versions and the pinned, and deletes what nothing can name. */
-  public CleanUp clean(Retention retention) {
-    return clean(RetentionOptions.of(retention));
-  }
-
-  /** As {@link #clean(Retention)}, by the store's own rules where the options are silent. */
+  /**
+   * Expires all but the retained versions and the pinned, and deletes what nothing can name. The
+   * store's own rules count where the options are silent.
+   */
   public CleanUp clean(RetentionOptions options) {
     return clean(options, Long.MAX_VALUE);
   }

@@ -80,7 +80,8 @@ class BacklogTest extends OnAnyDisk {
 
   @Test
   void aVersionThatNamesARangeKeepsItsIdsAfterCleanUpAndInABackup() {
-    Store store = Store.open(disk.connect(), new Limits(1000, 1000, 1 << 30, 2, 4096));
+    Store store =
+        Store.open(disk.connect(), new Limits(1000, 1000, 1 << 30, 2, 4096, Long.MAX_VALUE));
     List<List<String>> added = new ArrayList<>();
     for (int count : new int[] {255, 1, 0, 3, 300, 40}) {
       List<String> ids = IntStream.range(0, count).mapToObj(i -> count + "-" + -i).toList();

@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -128,7 +129,8 @@ class BranchEveryStepTest extends OnAnyDisk {
   void aBranchThatDiedKeepsNoVersionOnceAnotherHasReplacedTheJob() {
     Disk disk = prepare();
     Clock stopped = Clock.fixed(Instant.now(), ZoneOffset.UTC);
-    long base = Store.open(disk.connect(), stopped).branch().base().number();
+    long base =
+        Store.open(disk.connect(), stopped).branch(UUID.randomUUID().toString()).base().number();
     disk.losePower();
     Store aMinuteLater = Store.open(disk.connect(), Clock.offset(stopped, Duration.ofMinutes(1)));
     Store other = Store.open(disk.connect(), stopped);
@@ -146,7 +148,7 @@ class BranchEveryStepTest extends OnAnyDisk {
   void theFilesOfABranchThatDiedGoWithItsLease() {
     Disk disk = prepare();
     FaultyStorage storage = disk.connect();
-    Branch branch = Store.open(storage).branch();
+    Branch branch = Store.open(storage).branch(UUID.randomUUID().toString());
     String folder = branch.draft(branch.base()).stateFolder();
     Fixtures.write(storage, folder + "/half", "done");
     Store other = Store.open(disk.connect());
@@ -176,7 +178,7 @@ class BranchEveryStepTest extends OnAnyDisk {
 
   /** Publishes a version that names all the files of its base again, and returns its number. */
   private static long buildBranch(Store store, Runnable meanwhile) {
-    try (Branch branch = store.branch()) {
+    try (Branch branch = store.branch(UUID.randomUUID().toString())) {
       try {
         Draft first = branch.draft(branch.base());
         Fixtures.write(store.storage(), first.stateFolder() + "/failed", "never named");
@@ -215,7 +217,8 @@ class BranchEveryStepTest extends OnAnyDisk {
       try {
         draft.commit(
             next,
-            new State(Map.of(WORDS, words, COUNT, List.of(early, count)), Map.of(), Map.of()));
+            new State(Map.of(WORDS, words, COUNT, List.of(early, count)), Map.of(), Map.of()),
+            List.of());
         return next.number();
       } catch (DeltaForgeException e) {
         if (e.code() != ErrorCode.LOST_RACE) {

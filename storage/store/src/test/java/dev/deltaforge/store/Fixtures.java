@@ -206,7 +206,7 @@ public final class Fixtures {
   static Part part(Store store, Upload upload, String word) {
     Segment segment =
         write(store.storage(), upload.folder() + "/" + PARTS.incrementAndGet() + ".seg", word);
-    return new Part(segment, segment, word.length());
+    return new Part(segment, segment, word.length(), null, null, null);
   }
 
   static List<String> read(Store store, Batch batch) {

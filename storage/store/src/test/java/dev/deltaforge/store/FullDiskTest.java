@@ -10,6 +10,7 @@ import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.metadata.Revisions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
@@ -127,7 +128,7 @@ class FullDiskTest {
 
   @Test
   void aConsumerLetsGoOfAFullDiskEvenAfterACleanUpThatFreedNothing() throws IOException {
-    store.consumers().save("mirror", 1, store.version(1).id(), null);
+    store.consumers().save("mirror", 1, store.version(1).id(), null, Revisions.ALL_SEEN);
     store.clean(3);
     long most = bytes();
     Storage real = new LocalStorage(folder);
@@ -146,7 +147,8 @@ class FullDiskTest {
     assertThat(full.clean(1).oldestKept()).isEqualTo(1);
     Files.write(folder.resolve("what producers send"), new byte[(int) (most - bytes())]);
 
-    assertThatCode(() -> full.consumers().save("mirror", 3, store.head().id(), null))
+    assertThatCode(
+            () -> full.consumers().save("mirror", 3, store.head().id(), null, Revisions.ALL_SEEN))
         .doesNotThrowAnyException();
     Files.write(folder.resolve("and send"), new byte[(int) (most - bytes())]);
 

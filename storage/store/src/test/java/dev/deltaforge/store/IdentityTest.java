@@ -72,7 +72,7 @@ class IdentityTest {
     Draft draft = store.draft(base);
     shell("mv store gone && mv next store");
 
-    assertStopped(() -> draft.commit(Fixtures.after(base, List.of()), state));
+    assertStopped(() -> draft.commit(Fixtures.after(base, List.of()), state, List.of()));
     assertThat(open("store").head().number()).isEqualTo(1);
   }
 

@@ -9,6 +9,7 @@ import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Part;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +41,7 @@ class KeptBasesTest {
           return false;
         };
 
-    backup.copyPinned(new FolderCopier(store.storage(), target, goOnOnce));
+    backup.copyPinned(new FolderCopier(store.storage(), target, goOnOnce, Optional.empty(), true));
 
     assertThat(store.accepted()).isEqualTo(4);
     assertThat(Store.open(target).head().number()).isEqualTo(2);

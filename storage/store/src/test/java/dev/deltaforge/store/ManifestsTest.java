@@ -105,7 +105,8 @@ class ManifestsTest extends OnAnyDisk {
 
   private Store create(int manifestItems) {
     Store.create(disk.connect(), 1).close();
-    return Store.open(disk.connect(), new Limits(1000, 1000, 1 << 30, 1000, manifestItems));
+    return Store.open(
+        disk.connect(), new Limits(1000, 1000, 1 << 30, 1000, manifestItems, Long.MAX_VALUE));
   }
 
   /** Adds so many items, and removes or changes a share of the old ones. No file of them exists. */
@@ -133,7 +134,7 @@ class ManifestsTest extends OnAnyDisk {
         }
       }
       State state = new State(sets, Map.of("set0", blobs), notes);
-      draft.commit(Fixtures.after(head, List.of()), state);
+      draft.commit(Fixtures.after(head, List.of()), state, List.of());
       return state;
     }
   }

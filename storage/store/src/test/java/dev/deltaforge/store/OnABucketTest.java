@@ -25,6 +25,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -136,7 +137,7 @@ class OnABucketTest {
     store.upload().accept(batch("first", part));
     advance(store, "b", 34);
     store.clean(1);
-    new FolderCopier(before, store.storage(), none -> false)
+    new FolderCopier(before, store.storage(), none -> false, Optional.empty(), true)
         .update(staged.folder(), staged.folder());
 
     assertFails(

@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,7 +66,7 @@ class OpenDraftsTest extends OnAnyDisk {
     Store store = Store.create(disk.connect(), 1);
     Written.in(store, store.draft(store.head()));
     Store other = Store.open(disk.connect());
-    try (Branch branch = other.branch()) {
+    try (Branch branch = other.branch(UUID.randomUUID().toString())) {
       Written.in(other, branch.draft(other.head()));
       other.storage().prepare("input/1-1234567890abc");
       Fixtures.write(other.storage(), "input/1-1234567890abc/words", "old");
@@ -82,7 +83,7 @@ class OpenDraftsTest extends OnAnyDisk {
   void theFilesOfABranchGoOnceItsLeaseHasEnded() {
     Disk disk = newDisk(0);
     Store store = Store.create(disk.connect(), 1);
-    try (Branch branch = store.branch()) {
+    try (Branch branch = store.branch(UUID.randomUUID().toString())) {
       Written written = Written.in(store, branch.draft(store.head()));
 
       openLater(disk).clean(1);
@@ -161,7 +162,7 @@ class OpenDraftsTest extends OnAnyDisk {
     }
 
     void commit() {
-      draft.commit(after(draft.base(), List.of()), state);
+      draft.commit(after(draft.base(), List.of()), state, List.of());
     }
   }
 }

@@ -52,7 +52,10 @@ class PacksTest {
           startUntilItWaits(
               () ->
                   batches.put(
-                      id, Fixtures.batch(id, file.pack(List.of(new Part(word, word, 1))).get(0))));
+                      id,
+                      Fixtures.batch(
+                          id,
+                          file.pack(List.of(new Part(word, word, 1, null, null, null))).get(0))));
       writers.add(writer);
     }
     release.complete(null);
@@ -73,7 +76,8 @@ class PacksTest {
     List<Thread> writers = new ArrayList<>();
     for (UploadFile file : files.subList(0, 2)) {
       Segment word = Fixtures.write(file.files(), file.path(), "word");
-      writers.add(startUntilItWaits(() -> file.pack(List.of(new Part(word, word, 1)))));
+      writers.add(
+          startUntilItWaits(() -> file.pack(List.of(new Part(word, word, 1, null, null, null)))));
     }
     files.get(2).stopExpecting();
     for (Thread writer : writers) {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -162,7 +163,7 @@ class PlainCopyTest {
       Version third = Fixtures.after(server.head(), List.of());
       advance(open(root), "wednesday", 1);
       assertThat(server.head().number()).isGreaterThan(1_000_000);
-      assertFails(ErrorCode.LOST_RACE, () -> loser.commit(third, server.state(2)));
+      assertFails(ErrorCode.LOST_RACE, () -> loser.commit(third, server.state(2), List.of()));
     }
     advance(server, "thursday", 1);
     assertThat(open(root).kept().history(9)).isEqualTo(server.kept().history(9)).hasSize(4);
@@ -178,17 +179,17 @@ class PlainCopyTest {
     spoilMark(root);
     Store command = open(root);
 
-    try (Branch branch = command.branch()) {
+    try (Branch branch = command.branch(UUID.randomUUID().toString())) {
       advance(server, "tuesday", 1);
       Draft draft = branch.draft(command.head());
       Version third = Fixtures.after(command.head(), List.of());
 
-      assertFails(ErrorCode.EXPIRED, () -> draft.commit(third, command.state(1)));
+      assertFails(ErrorCode.EXPIRED, () -> draft.commit(third, command.state(1), List.of()));
     }
-    try (Branch branch = command.branch()) {
+    try (Branch branch = command.branch(UUID.randomUUID().toString())) {
       branch
           .draft(branch.base())
-          .commit(Fixtures.after(branch.base(), List.of()), command.state(2));
+          .commit(Fixtures.after(branch.base(), List.of()), command.state(2), List.of());
     }
     assertThat(server.head().number()).isEqualTo(3);
   }

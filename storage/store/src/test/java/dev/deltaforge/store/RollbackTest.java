@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -271,7 +272,8 @@ class RollbackTest {
           return false;
         };
 
-    backup.copyPinned(new FolderCopier(store.storage(), target, rollBackThrice));
+    backup.copyPinned(
+        new FolderCopier(store.storage(), target, rollBackThrice, Optional.empty(), true));
 
     assertThat(Collections.frequency(walked, "logs/versions")).isOne();
     assertThat(Store.open(target).accepted()).isEqualTo(2);

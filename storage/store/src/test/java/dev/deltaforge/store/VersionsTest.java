@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,7 +96,7 @@ class VersionsTest {
             List.of(table),
             JsonNodeFactory.instance.objectNode().put("wall_s", 1.5));
 
-    draft.commit(version, state);
+    draft.commit(version, state, List.of());
 
     assertThat(other.head()).isEqualTo(version);
     assertThat(other.state(1).sets().equals(state.sets())).isTrue();
@@ -109,7 +110,9 @@ class VersionsTest {
       State state = stateOf(loser);
       run(other);
 
-      assertFails(ErrorCode.LOST_RACE, () -> loser.commit(after(loser.base(), List.of()), state));
+      assertFails(
+          ErrorCode.LOST_RACE,
+          () -> loser.commit(after(loser.base(), List.of()), state, List.of()));
       assertThat(storage.list("state")).hasSize(2);
     }
     assertThat(storage.list("state")).hasSize(1);
@@ -125,8 +128,8 @@ class VersionsTest {
     openLater(disk).clean(1);
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> store.draft(draft.base()).commit(next, state));
-    draft.commit(next, state);
+        .isThrownBy(() -> store.draft(draft.base()).commit(next, state, List.of()));
+    draft.commit(next, state, List.of());
     assertThat(wordsOf(other, 4)).containsExactly("merged");
   }
 
@@ -163,7 +166,9 @@ class VersionsTest {
   void aVersionFromAFastClockDoesNotStopExpiry() {
     publishHoursAgo(90, -48, 80, 0);
 
-    assertThat(store.clean(new Retention(1, Duration.ofHours(10))).oldestKept()).isEqualTo(3);
+    assertThat(
+            store.clean(RetentionOptions.of(new Retention(1, Duration.ofHours(10)))).oldestKept())
+        .isEqualTo(3);
   }
 
   @Test
@@ -171,7 +176,11 @@ class VersionsTest {
     store = Store.create(new LocalStorage(folder), 1);
     publishHoursAgo(90, 80, 70);
 
-    assertThat(store.clean(new Retention(1, Duration.ofHours(10))).versionsExpired()).isZero();
+    assertThat(
+            store
+                .clean(RetentionOptions.of(new Retention(1, Duration.ofHours(10))))
+                .versionsExpired())
+        .isZero();
   }
 
   @Test
@@ -196,7 +205,8 @@ class VersionsTest {
         Instant published = now.minus(Duration.ofHours(hoursAgo));
         draft.commit(
             new Version(next.number(), 0, published, List.of(), "", List.of(), next.report()),
-            State.EMPTY);
+            State.EMPTY,
+            List.of());
       }
     }
   }
@@ -205,9 +215,15 @@ class VersionsTest {
   void aVersionsAgeCountsFromWhenItWasReplaced() {
     publishHoursAgo(90, 80, 3, 1, 0);
 
-    assertThat(store.clean(new Retention(1, Duration.ofHours(10))).oldestKept()).isEqualTo(2);
-    assertThat(store.clean(new Retention(1, Duration.ofHours(2))).oldestKept()).isEqualTo(3);
-    assertThat(openLater(disk).clean(new Retention(2, Duration.ofHours(2))).oldestKept())
+    assertThat(
+            store.clean(RetentionOptions.of(new Retention(1, Duration.ofHours(10)))).oldestKept())
+        .isEqualTo(2);
+    assertThat(store.clean(RetentionOptions.of(new Retention(1, Duration.ofHours(2)))).oldestKept())
+        .isEqualTo(3);
+    assertThat(
+            openLater(disk)
+                .clean(RetentionOptions.of(new Retention(2, Duration.ofHours(2))))
+                .oldestKept())
         .isEqualTo(4);
   }
 
@@ -271,7 +287,7 @@ class VersionsTest {
   void leasesThatAreClosedOnAFullDiskEndAndOthersHold() {
     advance(store, "a", 2);
     Pin closed = store.kept().pin(1, Duration.ofHours(1));
-    Branch abandoned = store.branch();
+    Branch abandoned = store.branch(UUID.randomUUID().toString());
     advance(store, "b", 3);
     store.kept().pin(4, Duration.ofHours(1));
     store.clean(8);

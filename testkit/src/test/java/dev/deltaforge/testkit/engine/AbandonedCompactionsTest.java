@@ -9,6 +9,7 @@ import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.zset.BlockCache;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.Random;
@@ -35,7 +36,11 @@ class AbandonedCompactionsTest implements InterceptingRunner.Interceptor {
     Store store = Drivers.newStore(folder, 7);
     Runner runner =
         new InterceptingRunner(
-            new AnyShards(new ThreadRunner(store.storage(), 3, 32 << 20), seed), this);
+            new AnyShards(
+                new ThreadRunner(
+                    store.storage(), 3, 32 << 20, new BlockCache(BlockCache.defaultBudgetBytes())),
+                seed),
+            this);
     try (JobDriver driver = new JobDriver(new RandomJob(seed), store, runner)) {
       Runnable run =
           () -> {

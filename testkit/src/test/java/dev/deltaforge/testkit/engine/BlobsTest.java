@@ -10,6 +10,7 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.compaction.Compactor;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
@@ -263,7 +264,10 @@ class BlobsTest {
     for (ThrowingCallable read :
         List.<ThrowingCallable>of(
             () -> driver.engine().verify(driver.job(), 1),
-            () -> new Compactor(runner(), driver.job(), store.partitions()).check(state()),
+            () ->
+                new Compactor(
+                        runner(), driver.job(), store.partitions(), ProgressTracker.unwatched())
+                    .check(state()),
             () -> exporter.exportInputs(1, List.of("pages"), out),
             () -> driver.run(Mode.FULL))) {
       assertThatThrownBy(read)
@@ -310,7 +314,7 @@ class BlobsTest {
 
   @Test
   void theSmallFilesOfManyRunsAreJoinedAndTheLargeOneIsLeftAlone() {
-    sizes = new Thresholds.Blobs(1 << 10, 1 << 20, 4, 0.5, 0.3);
+    sizes = new Thresholds.Blobs(1 << 10, 1 << 20, 4, 0.5, 0.3, Thresholds.Differences.DEFAULT);
     publish(0, PAGES, 1, 0);
     long large = blobs().get(0).id();
 
@@ -383,7 +387,9 @@ class BlobsTest {
 
   @Test
   void aFullRunMovesInlineBodiesOutAndARollbackCanCrossThat() {
-    sizes = new Thresholds.Blobs(Integer.MAX_VALUE, 1 << 20, 32, 0.5, 0.3);
+    sizes =
+        new Thresholds.Blobs(
+            Integer.MAX_VALUE, 1 << 20, 32, 0.5, 0.3, Thresholds.Differences.DEFAULT);
     publish(0, PAGES, 1, 0);
     State inline = state();
     sizes = Thresholds.Blobs.DEFAULT;
@@ -408,9 +414,16 @@ class BlobsTest {
   void aDictionaryShrinksSimilarBodiesAndOutlivesTheFilesThatFirstUsedIt(boolean inline)
       throws IOException {
     boilerplate = markup(-1, 0).substring(0, 1000);
-    sizes = new Thresholds.Blobs(inline ? Integer.MAX_VALUE : 1 << 10, 200 << 10, 32, 0.5, 0.3);
+    sizes =
+        new Thresholds.Blobs(
+            inline ? Integer.MAX_VALUE : 1 << 10,
+            200 << 10,
+            32,
+            0.5,
+            0.3,
+            Thresholds.Differences.DEFAULT);
     publish(0, PAGES, 1, 0);
-    sizes = new Thresholds.Blobs(1 << 10, 200 << 10, 32, 0.5, 0.3);
+    sizes = new Thresholds.Blobs(1 << 10, 200 << 10, 32, 0.5, 0.3, Thresholds.Differences.DEFAULT);
     driver.run(Mode.FULL);
     Path dictionary = folder.resolve("store").resolve(blobs().get(0).dictionary().file());
 
@@ -655,7 +668,7 @@ class BlobsTest {
 
   private void useDictionaries() {
     boilerplate = markup(-1, 0).substring(0, 1000);
-    sizes = new Thresholds.Blobs(1 << 10, 200 << 10, 32, 0.5, 0.3);
+    sizes = new Thresholds.Blobs(1 << 10, 200 << 10, 32, 0.5, 0.3, Thresholds.Differences.DEFAULT);
   }
 
   private Path dictionary() {

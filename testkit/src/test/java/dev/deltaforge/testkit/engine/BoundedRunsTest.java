@@ -35,7 +35,8 @@ class BoundedRunsTest {
       pipeline ->
           pipeline.output(
               "words", Scoring.words(pipeline).filter(BoundedRunsTest::isSound), "note", "word");
-  private static final Limits TWO_BATCHES = new Limits(1000, 2, 1 << 30, 1000, 4096);
+  private static final Limits TWO_BATCHES =
+      new Limits(1000, 2, 1 << 30, 1000, 4096, Long.MAX_VALUE);
 
   @TempDir Path folder;
   private Store store;
@@ -74,7 +75,7 @@ class BoundedRunsTest {
 
   @Test
   void largeBatchesGoInVersionsOfTheirOwn() {
-    start(new Limits(1000, 1000, 2500, 1000, 4096));
+    start(new Limits(1000, 1000, 2500, 1000, 4096, Long.MAX_VALUE));
     String large = "x".repeat(1000);
     submit(large, large, large, "small", large.repeat(3), large);
 
@@ -86,7 +87,8 @@ class BoundedRunsTest {
 
   @Test
   void aRunTakesNoMoreThanItsWorkersHaveRoomToShuffle() {
-    store = Drivers.newStore(folder, 7, new Limits(1000, 1000, 100_000, 1000, 4096));
+    store =
+        Drivers.newStore(folder, 7, new Limits(1000, 1000, 100_000, 1000, 4096, Long.MAX_VALUE));
     driver = new JobDriver(WORDS, store, new Cramped(new ThreadRunner(store.storage(), 1), 10_000));
     String large = "x".repeat(1000);
     submit(large, large, large);
@@ -108,7 +110,8 @@ class BoundedRunsTest {
     store.copyTo(disk);
     List<Path> before = Drivers.filesIn(folder.resolve("backup"));
 
-    try (Store backup = Store.open(disk, new Limits(1000, 1000, 100_000, 1000, 4096));
+    try (Store backup =
+            Store.open(disk, new Limits(1000, 1000, 100_000, 1000, 4096, Long.MAX_VALUE));
         Runner runner = new Cramped(new ThreadRunner(backup.storage(), 1), 10_000)) {
       assertThat(Lifecycle.engine(backup, runner).verify(driver.job(), version).ok()).isTrue();
     }

@@ -145,7 +145,8 @@ class ChecksTest {
 
   @Test
   void aBoundedRunReachesTheBatchThatCorrectsItOrTheLastThatWasApproved(@TempDir Path folder) {
-    Store store = Drivers.newStore(folder, 2, new Limits(1000, 2, 1 << 30, 1000, 4096));
+    Store store =
+        Drivers.newStore(folder, 2, new Limits(1000, 2, 1 << 30, 1000, 4096, Long.MAX_VALUE));
     Runner runner = new ThreadRunner(store.storage(), 1);
     try (JobDriver driver = new JobDriver(shrinkingAtMost(0.05, docs -> docs), store, runner)) {
       Runnable lose90 =

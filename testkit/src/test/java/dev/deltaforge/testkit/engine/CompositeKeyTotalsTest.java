@@ -26,6 +26,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.RandomJob.Item;
+import dev.deltaforge.zset.BlockCache;
 import java.io.Serializable;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -293,7 +294,9 @@ class CompositeKeyTotalsTest {
   private static JobDriver onEightShards(
       Job job, Path folder, long memoryBytes, UnaryOperator<Runner> wrap) {
     Store store = Drivers.newStore(folder, 64);
-    Runner threads = new ThreadRunner(store.storage(), 4, memoryBytes);
+    Runner threads =
+        new ThreadRunner(
+            store.storage(), 4, memoryBytes, new BlockCache(BlockCache.defaultBudgetBytes()));
     return new JobDriver(job, store, wrap.apply(new ShardsBySize(threads, bytes -> 8)));
   }
 }

@@ -63,7 +63,10 @@ class CostlyCutoversTest {
         JobCode next = JobCode.of("job " + deployment, job);
 
         new Cutover(store, driver.engine(), interrupted, interrupted)
-            .to(new Cutover.Request(next, Mode.AUTO, true, this::perhapsTick), Progress.IGNORED);
+            .to(
+                new Cutover.Request(
+                    next, Mode.AUTO, true, this::perhapsTick, () -> 0, held -> false),
+                Progress.IGNORED);
 
         live = next;
         check();
@@ -91,12 +94,15 @@ class CostlyCutoversTest {
       assertThatThrownBy(
               () ->
                   cutover.to(
-                      new Cutover.Request(next, Mode.AUTO, false, overtake), Progress.IGNORED))
+                      new Cutover.Request(next, Mode.AUTO, false, overtake, () -> 0, held -> false),
+                      Progress.IGNORED))
           .hasMessageContaining("503");
       assertThat(newService.takeAsked()).hasSize(100);
       newService.recover();
 
-      cutover.to(new Cutover.Request(next, Mode.AUTO, false, () -> {}), Progress.IGNORED);
+      cutover.to(
+          new Cutover.Request(next, Mode.AUTO, false, () -> {}, () -> 0, held -> false),
+          Progress.IGNORED);
 
       assertThat(newService.takeAsked()).containsExactly("late");
       assertThat(Scoring.answersIn(opened, newService)).hasSize(101);
@@ -128,7 +134,9 @@ class CostlyCutoversTest {
 
       RunReport report =
           new Cutover(stalling, Lifecycle.engine(stalling, runner), runner, runner)
-              .to(new Cutover.Request(next, Mode.AUTO, false, () -> {}), Progress.IGNORED);
+              .to(
+                  new Cutover.Request(next, Mode.AUTO, false, () -> {}, () -> 0, held -> false),
+                  Progress.IGNORED);
 
       assertThat(report.mode()).as("the server cannot tell who won").isEqualTo(Mode.NONE);
       assertThat(opened.engine().verify(next, store.head().number()).ok()).isTrue();

@@ -159,7 +159,9 @@ class CostlyEditsTest {
 
   private void switchTo(JobCode next) {
     Runner interrupted = new BeforeEachWorkflow(runner, this::perhapsTick);
-    var request = new Cutover.Request(next, Mode.AUTO, random.nextBoolean(), this::perhapsTick);
+    var request =
+        new Cutover.Request(
+            next, Mode.AUTO, random.nextBoolean(), this::perhapsTick, () -> 0, held -> false);
     baseOfBuild = store.head().number();
     new Cutover(store, driver.engine(), interrupted, interrupted).to(request, Progress.IGNORED);
     live = next;

@@ -32,6 +32,7 @@ import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.NondeterministicService.Reply;
 import dev.deltaforge.testkit.engine.Scoring.Scored;
 import dev.deltaforge.testkit.engine.Scoring.Word;
+import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
@@ -451,7 +452,10 @@ class CostlyMapsTest {
   }
 
   private Runner runner(int shards) {
-    return new ShardsBySize(new ThreadRunner(store.storage(), 8, 8 << 20), bytes -> shards);
+    return new ShardsBySize(
+        new ThreadRunner(
+            store.storage(), 8, 8 << 20, new BlockCache(BlockCache.defaultBudgetBytes())),
+        bytes -> shards);
   }
 
   private List<String> publish(Change... changes) {

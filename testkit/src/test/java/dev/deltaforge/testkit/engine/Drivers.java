@@ -87,7 +87,7 @@ final class Drivers {
   static Store newStore(Path folder, int partitions) {
     Limits limits =
         sliceBytesIn(folder)
-            .map(it -> new Limits(1000, 4, it, 2, 64))
+            .map(it -> new Limits(1000, 4, it, 2, 64, Long.MAX_VALUE))
             .orElseGet(Limits::ofThisProcess);
     return newStore(folder, partitions, limits);
   }

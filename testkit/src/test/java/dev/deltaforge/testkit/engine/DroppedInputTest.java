@@ -29,7 +29,13 @@ class DroppedInputTest {
       driver.submit("kept", List.of(Change.upsert(new Item(1))));
       driver.run();
       var request =
-          new Cutover.Request(JobCode.of("next", copying("kept")), Mode.AUTO, true, () -> {});
+          new Cutover.Request(
+              JobCode.of("next", copying("kept")),
+              Mode.AUTO,
+              true,
+              () -> {},
+              () -> 0,
+              held -> false);
       driver.submit("dropped", List.of(Change.upsert(new Item(2))));
 
       new Cutover(store, driver.engine(), runner, runner).to(request, Progress.IGNORED);

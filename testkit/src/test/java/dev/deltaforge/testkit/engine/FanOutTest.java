@@ -283,7 +283,9 @@ class FanOutTest {
   @CsvSource({"4, 1, INCREMENTAL", "1, 8, FULL"})
   void ofTheDictionariesOfTwoStartsOnlyTheLastIsKept(int stride, int copies, Mode then)
       throws IOException {
-    others = WithThresholds.of(new Thresholds.Blobs(128, 16 << 10, 32, 0.5, 0.3));
+    others =
+        WithThresholds.of(
+            new Thresholds.Blobs(128, 16 << 10, 32, 0.5, 0.3, Thresholds.Differences.DEFAULT));
     build(id -> id % DAYS);
     LongFunction<String> bank = day -> "the bank of day %d; ".formatted(day).repeat(12);
     driver.submit(

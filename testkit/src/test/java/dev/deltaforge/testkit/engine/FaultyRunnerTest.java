@@ -62,7 +62,9 @@ class FaultyRunnerTest {
   void eachBodyCountsOnceHoweverItsTasksFare(long seed, @TempDir Path folder) {
     Random random = new Random(~seed);
     AttemptFaults faults = new AttemptFaults(new Random(seed));
-    Thresholds allInBlobs = WithThresholds.of(new Thresholds.Blobs(0, 256, 32, 0.5, 0.3));
+    Thresholds allInBlobs =
+        WithThresholds.of(
+            new Thresholds.Blobs(0, 256, 32, 0.5, 0.3, Thresholds.Differences.DEFAULT));
     try (JobDriver driver =
         Drivers.anyShape(
             new RandomJob(seed),

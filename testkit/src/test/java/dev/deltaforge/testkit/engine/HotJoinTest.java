@@ -15,6 +15,7 @@ import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.zset.BlockCache;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -121,7 +122,9 @@ class HotJoinTest {
           }
         };
     Store store = Drivers.newStore(folder, 16);
-    Runner runner = new ThreadRunner(store.storage(), 3, TASK_MEMORY);
+    Runner runner =
+        new ThreadRunner(
+            store.storage(), 3, TASK_MEMORY, new BlockCache(BlockCache.defaultBudgetBytes()));
     try (JobDriver driver = new JobDriver(job, store, runner)) {
       driver.submit("left", rows(0, 500));
       driver.submit("right", rows(0, 1));
@@ -138,7 +141,9 @@ class HotJoinTest {
   @Test
   void explainCountsTheRowsOfAHotKeyOnce() {
     Store store = Drivers.newStore(folder, 16);
-    Runner runner = new ThreadRunner(store.storage(), 3, TASK_MEMORY);
+    Runner runner =
+        new ThreadRunner(
+            store.storage(), 3, TASK_MEMORY, new BlockCache(BlockCache.defaultBudgetBytes()));
     try (JobDriver driver = new JobDriver(new Joins(), store, runner)) {
       driver.submit("left", rows(0, 500));
       publish(driver, Mode.FULL);
@@ -215,7 +220,14 @@ class HotJoinTest {
                 "left");
     Store store = Drivers.newStore(folder, 16);
     try (JobDriver driver =
-        new JobDriver(job, store, new ThreadRunner(store.storage(), 1, TASK_MEMORY))) {
+        new JobDriver(
+            job,
+            store,
+            new ThreadRunner(
+                store.storage(),
+                1,
+                TASK_MEMORY,
+                new BlockCache(BlockCache.defaultBudgetBytes())))) {
       driver.submit("left", rows(0, 300));
       driver.submit("right", rows(0, 200));
       assertThat(step(publish(driver, Mode.FULL), "inner (hot keys)").rowsIn()).isLessThan(400);
@@ -231,7 +243,9 @@ class HotJoinTest {
     Store store = Drivers.newStore(folder, 16);
     Runner runner =
         new ShardsBySize(
-            new ThreadRunner(store.storage(), 3, TASK_MEMORY), bytes -> 1 + bytes / 2000);
+            new ThreadRunner(
+                store.storage(), 3, TASK_MEMORY, new BlockCache(BlockCache.defaultBudgetBytes())),
+            bytes -> 1 + bytes / 2000);
     try (JobDriver driver = new JobDriver(new Joins(), store, runner)) {
       driver.submit("left", rows(0, 2000));
       publish(driver, Mode.FULL);
@@ -248,7 +262,12 @@ class HotJoinTest {
   private JobDriver start(int partitions, long seed) {
     Store store = Drivers.newStore(folder, partitions);
     return new JobDriver(
-        new Joins(), store, new AnyShards(new ThreadRunner(store.storage(), 3, TASK_MEMORY), seed));
+        new Joins(),
+        store,
+        new AnyShards(
+            new ThreadRunner(
+                store.storage(), 3, TASK_MEMORY, new BlockCache(BlockCache.defaultBudgetBytes())),
+            seed));
   }
 
   private static RunReport publish(JobDriver driver, Mode mode) {

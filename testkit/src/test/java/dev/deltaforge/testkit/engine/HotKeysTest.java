@@ -16,6 +16,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.zset.BlockCache;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -141,7 +142,12 @@ class HotKeysTest {
   void anArbitraryReducerStreamsAKeyFarBeyondItsMemoryAndExplainNamesIt(@TempDir Path folder) {
     driver.close();
     Store store = Store.create(new LocalStorage(folder.resolve("small")), 16);
-    driver = new JobDriver(new Totals(), store, new ThreadRunner(store.storage(), 2, 64 << 10));
+    driver =
+        new JobDriver(
+            new Totals(),
+            store,
+            new ThreadRunner(
+                store.storage(), 2, 64 << 10, new BlockCache(BlockCache.defaultBudgetBytes())));
     publish(blocks(0, 100, Change::upsert), Mode.FULL);
 
     publish(blocks(0, 1, Change::delete), Mode.INCREMENTAL);

@@ -382,7 +382,7 @@ class KeptVersionsTest {
       answers.add(streamed(Split.of(store, version, table.name(), 0, 1), store, version));
       if (version > 5) {
         ByteArrayOutputStream changes = new ByteArrayOutputStream();
-        tables.changes(table.name(), version - 1, version).writeTo(changes);
+        tables.changes(table.name(), version - 1, version).writeTo(changes, List.of());
         answers.add(changes.toString(UTF_8));
       }
     }

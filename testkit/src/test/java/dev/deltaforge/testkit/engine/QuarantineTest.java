@@ -541,7 +541,12 @@ class QuarantineTest {
             ? new Cutover(store, driver.engine(), runner, runner)
                 .to(
                     new Cutover.Request(
-                        JobCode.of("fixed", this::define), Mode.AUTO, true, () -> {}),
+                        JobCode.of("fixed", this::define),
+                        Mode.AUTO,
+                        true,
+                        () -> {},
+                        () -> 0,
+                        held -> false),
                     Progress.IGNORED)
             : runWithLimit(2);
 

@@ -199,7 +199,8 @@ class RandomChecksTest {
     boolean takesPending = random.nextBoolean();
     long before = store.head().inputVersion();
     long reached = takesPending ? store.accepted() : before;
-    var request = new Cutover.Request(next.code(), Mode.AUTO, takesPending, () -> {});
+    var request =
+        new Cutover.Request(next.code(), Mode.AUTO, takesPending, () -> {}, () -> 0, held -> false);
     Cutover cutover = new Cutover(store, driver.engine(), runner, runner);
     List<String> failing = failing(next, modelsByInput.get(reached));
     if (!failing.isEmpty()) {

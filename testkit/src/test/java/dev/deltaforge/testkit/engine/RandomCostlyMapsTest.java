@@ -13,6 +13,7 @@ import dev.deltaforge.store.faults.FaultyStorage;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.NondeterministicService.Reply;
+import dev.deltaforge.zset.BlockCache;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +47,11 @@ class RandomCostlyMapsTest {
     Random random = new Random(~seed);
     store = Drivers.newStore(folder, 1 + random.nextInt(12));
     Runner threads =
-        new ThreadRunner(store.storage(), 3, random.nextBoolean() ? 6 << 10 : 32 << 20);
+        new ThreadRunner(
+            store.storage(),
+            3,
+            random.nextBoolean() ? 6 << 10 : 32 << 20,
+            new BlockCache(BlockCache.defaultBudgetBytes()));
     Runner runner = new WithThresholds(new AnyShards(threads, seed), new AnyThresholds(seed));
     try (JobDriver driver = new JobDriver(job, store, runner)) {
       for (int round = 0; round < 30; round++) {

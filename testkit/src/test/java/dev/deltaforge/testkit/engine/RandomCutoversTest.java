@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.lifecycle.Lifecycle;
@@ -118,7 +119,9 @@ class RandomCutoversTest {
       acceptAnyBatch();
     }
     Runner interrupted = new BeforeEachWorkflow(runner, this::perhapsTick);
-    var request = new Cutover.Request(next, Mode.AUTO, takesPending, this::perhapsTick);
+    var request =
+        new Cutover.Request(
+            next, Mode.AUTO, takesPending, this::perhapsTick, () -> 0, held -> false);
 
     RunReport report =
         new Cutover(store, engine, interrupted, interrupted).to(request, Progress.IGNORED);
@@ -154,7 +157,14 @@ class RandomCutoversTest {
     long oldest = store.clean(1 + random.nextInt(4)).oldestKept();
     long kept = random.nextLong(Math.max(1, oldest), store.head().number() + 1);
     JobDriver maker = checkers.get(store.version(kept).job());
-    JobCode job = new JobCode(store.version(kept).job(), maker.job().graph(), "", List.of());
+    JobCode job =
+        new JobCode(
+            store.version(kept).job(),
+            maker.job().graph(),
+            "",
+            List.of(),
+            PlanFingerprint.NONE,
+            Map.of());
     assertThat(engine.verify(job, kept).damage()).isEmpty();
   }
 

@@ -247,7 +247,8 @@ class RandomEditsTest {
                 });
 
         RunReport report =
-            new DeploymentRunner(store, driver.engine(), background, background)
+            new DeploymentRunner(
+                    store, driver.engine(), background, background, store::hasLivingBranch)
                 .buildInBackground(Progress.IGNORED)
                 .orElseThrow();
 

@@ -11,6 +11,7 @@ import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.zset.BlockCache;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -46,7 +47,8 @@ class RestartedPipelinesTest {
     AtomicReference<FanOut> fanOut = new AtomicReference<>(NEVER);
     Runner runner =
         new WithThresholds(
-            new ThreadRunner(store.storage(), 3, 32 << 20),
+            new ThreadRunner(
+                store.storage(), 3, 32 << 20, new BlockCache(BlockCache.defaultBudgetBytes())),
             () -> WithThresholds.of(others.get(), fanOut.get()));
     try (JobDriver driver = new JobDriver(job, store, runner)) {
       RandomJob.INPUTS.forEach(input -> driver.submit(input, RandomJob.allChanged(random)));

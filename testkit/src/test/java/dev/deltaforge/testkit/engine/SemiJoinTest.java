@@ -13,6 +13,7 @@ import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.zset.BlockCache;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
@@ -115,7 +116,9 @@ class SemiJoinTest {
     Random random = new Random(~seed);
     int[] sizes = {0, 0, 1, 2, 9, 30, 70, 200};
     store = Drivers.newStore(folder, new int[] {1, 3, 16, 300}[(int) (seed % 4)]);
-    ThreadRunner threads = new ThreadRunner(store.storage(), 3, LITTLE_MEMORY);
+    ThreadRunner threads =
+        new ThreadRunner(
+            store.storage(), 3, LITTLE_MEMORY, new BlockCache(BlockCache.defaultBudgetBytes()));
     try (JobDriver driver = new JobDriver(new SemiAndAnti(), store, new AnyShards(threads, seed))) {
       for (int version = 1; version <= 16; version++) {
         int changed = random.nextInt(3);
@@ -239,7 +242,11 @@ class SemiJoinTest {
 
   private JobDriver start(long memory) {
     store = Drivers.newStore(folder, PARTITIONS);
-    return new JobDriver(new SemiAndAnti(), store, new ThreadRunner(store.storage(), 3, memory));
+    return new JobDriver(
+        new SemiAndAnti(),
+        store,
+        new ThreadRunner(
+            store.storage(), 3, memory, new BlockCache(BlockCache.defaultBudgetBytes())));
   }
 
   private static Groups<Amount, Price> prices(Pipeline pipeline, String input) {

@@ -29,7 +29,9 @@ class ShardCountEstimateTest {
   @Test
   void mostlyUnchangedBatchesTakeFewShardsUntilOneChangesMuch() {
     Store store = Drivers.newStore(folder, 8);
-    ThreadRunner runner = new ThreadRunner(store.storage(), 8, 48L << 20);
+    ThreadRunner runner =
+        new ThreadRunner(
+            store.storage(), 8, 48L << 20, new BlockCache(BlockCache.defaultBudgetBytes()));
     try (JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner)) {
       driver.ingest().markings().markFrom(Integer.MAX_VALUE);
       resend(driver, 0);
@@ -45,7 +47,9 @@ class ShardCountEstimateTest {
   @Test
   void markersTellAtOnceThatABatchNeedsFewShards() {
     Store store = Drivers.newStore(folder, 8);
-    ThreadRunner runner = new ThreadRunner(store.storage(), 8, 48L << 20);
+    ThreadRunner runner =
+        new ThreadRunner(
+            store.storage(), 8, 48L << 20, new BlockCache(BlockCache.defaultBudgetBytes()));
     try (JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner)) {
       resend(driver, 0);
       driver.run();
@@ -72,7 +76,9 @@ class ShardCountEstimateTest {
   @Test
   void smallRecordsThatEachMakeManyRowsTakeMoreShardsOnceThatIsKnown() {
     Store store = Drivers.newStore(folder, 8);
-    ThreadRunner runner = new ThreadRunner(store.storage(), 8, 48L << 20);
+    ThreadRunner runner =
+        new ThreadRunner(
+            store.storage(), 8, 48L << 20, new BlockCache(BlockCache.defaultBudgetBytes()));
     try (JobDriver driver = new JobDriver(new CompositeKeyTotalsTest.OnlyCounts(), store, runner)) {
       List<Integer> shards = new ArrayList<>();
       for (int run = 0; run < 3; run++) {

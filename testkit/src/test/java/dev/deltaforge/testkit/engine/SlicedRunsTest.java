@@ -136,7 +136,9 @@ class SlicedRunsTest {
         () -> {
           try (Runner runner = runnerOf(store)) {
             new Cutover(store, driver.engine(), runner, runner)
-                .to(new Cutover.Request(next, Mode.FULL, false, () -> {}), Progress.IGNORED);
+                .to(
+                    new Cutover.Request(next, Mode.FULL, false, () -> {}, () -> 0, held -> false),
+                    Progress.IGNORED);
           }
         };
     killAfter(3, cutOver);
@@ -199,7 +201,9 @@ class SlicedRunsTest {
   }
 
   private void cutOverWithPending() {
-    var request = new Cutover.Request(JobCode.of("next", COUNTS), Mode.FULL, true, () -> {});
+    var request =
+        new Cutover.Request(
+            JobCode.of("next", COUNTS), Mode.FULL, true, () -> {}, () -> 0, held -> false);
     try (Runner runner = runnerOf(store)) {
       new Cutover(store, driver.engine(), runner, runner).to(request, Progress.IGNORED);
     }
@@ -216,7 +220,9 @@ class SlicedRunsTest {
             throw new DiskFullException("No room.", null);
           }
         };
-    var request = new Cutover.Request(JobCode.of("next", COUNTS), Mode.FULL, false, () -> {});
+    var request =
+        new Cutover.Request(
+            JobCode.of("next", COUNTS), Mode.FULL, false, () -> {}, () -> 0, held -> false);
     try (Runner runner = runnerOf(store)) {
       Cutover cutover = new Cutover(store, driver.engine(), runner, runner);
       assertThatThrownBy(() -> cutover.to(request, Progress.IGNORED))

@@ -16,6 +16,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.zset.BlockCache;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -135,7 +136,9 @@ class TopKPushdownTest {
 
   private static JobDriver start(Path folder, long memoryBytes) {
     Store store = Store.create(new LocalStorage(folder.resolve("store")), 7);
-    var threads = new ThreadRunner(store.storage(), 3, memoryBytes);
+    var threads =
+        new ThreadRunner(
+            store.storage(), 3, memoryBytes, new BlockCache(BlockCache.defaultBudgetBytes()));
     return new JobDriver(new Rankings(), store, new AnyShards(threads, memoryBytes));
   }
 

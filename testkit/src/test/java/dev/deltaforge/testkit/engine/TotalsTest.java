@@ -17,6 +17,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.RandomJob.Item;
+import dev.deltaforge.zset.BlockCache;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -217,7 +218,9 @@ class TotalsTest {
 
   private static JobDriver onEightShards(Job job, Path folder, long memoryBytes) {
     Store store = Drivers.newStore(folder, 64);
-    var threads = new ThreadRunner(store.storage(), 4, memoryBytes);
+    var threads =
+        new ThreadRunner(
+            store.storage(), 4, memoryBytes, new BlockCache(BlockCache.defaultBudgetBytes()));
     return new JobDriver(job, store, new ShardsBySize(threads, bytes -> 8));
   }
 

@@ -52,7 +52,7 @@ class ReadLocalityTest {
   void inABucketAPackHasFewReadersButALargeUploadHasMany() {
     List<FilePosition> splits =
         Stream.of("a.2", "b.2", "c.2", "a.2", "c.2", "b.2", "d.1", "d.1", "d.1")
-            .map(name -> new FilePosition("uploads/1-275jcw134fwm" + name + ".pack", 0))
+            .map(name -> new FilePosition("uploads/1-275jcw134fwm" + name + ".pack", 0, 1))
             .toList();
 
     assertThat(ReadLocality.choose(splits, Collections.nCopies(9, Set.of()), preferredWorkers(3)))

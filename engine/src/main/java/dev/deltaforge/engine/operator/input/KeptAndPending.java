@@ -17,7 +17,7 @@ final class KeptAndPending {
   private int order;
 
   KeptAndPending(OperatorContext context, String set, GroupCursor pending, Shape key) {
-    this.kept = new GroupCursor(new ShardScan(context, set), key);
+    this.kept = new GroupCursor(new ShardScan(context, context.saved(set)), key);
     this.pending = pending;
   }
 

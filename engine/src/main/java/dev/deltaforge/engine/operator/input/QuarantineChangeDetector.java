@@ -73,7 +73,8 @@ final class QuarantineChangeDetector {
   void dropUnmentioned() {
     GroupCursor rows =
         new GroupCursor(
-            new ShardScan(context, SetNames.quarantined(detector.input())), detector.key());
+            new ShardScan(context, context.saved(SetNames.quarantined(detector.input()))),
+            detector.key());
     while (anyQuarantined && rows.nextKey() && rows.next()) {
       if (!settled.contains(KeyHistory.keyOf(rows.row(), rows.key().length()))) {
         context.send(detector.quarantine(), rows.key(), 1);

@@ -50,7 +50,7 @@ class SmallUploadsTest implements FileIO {
     for (int shard = 1; shard <= 64; shard++) {
       int end = shard * partBytes;
       Segment index = segment("a", end - partBytes + 100, 100);
-      Part part = new Part(index, segment("a", end, partBytes - 100), 1 << 20);
+      Part part = new Part(index, segment("a", end, partBytes - 100), 1 << 20, null, null, null);
       SmallUploads.prefetch(List.of(part), this, 64 << 20);
     }
 

@@ -68,7 +68,8 @@ final class Padding {
               head.job(),
               head.tables(),
               head.report()),
-          dead.notedIn(edit.finish()));
+          dead.notedIn(edit.finish()),
+          List.of());
     }
   }
 

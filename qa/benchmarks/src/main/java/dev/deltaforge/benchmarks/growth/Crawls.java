@@ -9,6 +9,7 @@ import dev.deltaforge.benchmarks.meter.Cost;
 import dev.deltaforge.corpus.Compression;
 import dev.deltaforge.corpus.Corpus;
 import dev.deltaforge.corpus.Load;
+import dev.deltaforge.corpus.Profile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -126,7 +127,8 @@ record Crawls(Environment environment) {
       StoreAction beforeEach)
       throws IOException, InterruptedException {
     environment.clear();
-    Corpus corpus = new Corpus(environment.scaled(pages), SEED, Load.parse(loads));
+    Corpus corpus =
+        new Corpus(environment.scaled(pages), SEED, Load.parse(loads), Profile.SYNTHETIC);
     List<Workload.Step> steps =
         new Workload(corpus, environment.data().resolve("batches"), FILES, Compression.ZST)
             .writeSteps(0);

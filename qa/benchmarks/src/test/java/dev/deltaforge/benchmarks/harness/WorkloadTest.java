@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.corpus.Compression;
 import dev.deltaforge.corpus.Corpus;
 import dev.deltaforge.corpus.Load;
+import dev.deltaforge.corpus.Profile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +30,11 @@ class WorkloadTest {
   }
 
   private List<Workload.Step> write(long seed, String loads) throws IOException {
-    return new Workload(new Corpus(100, seed, Load.parse(loads)), folder, 1, Compression.PLAIN)
+    return new Workload(
+            new Corpus(100, seed, Load.parse(loads), Profile.SYNTHETIC),
+            folder,
+            1,
+            Compression.PLAIN)
         .writeSteps(0);
   }
 }

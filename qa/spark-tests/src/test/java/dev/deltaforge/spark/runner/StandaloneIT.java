@@ -28,6 +28,7 @@ import dev.deltaforge.guard.Outside;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
@@ -333,7 +334,7 @@ class StandaloneIT {
           Stream.of(3, 4, 5).map("{\"id\":-%1$d,\"text\":\"new\",\"stars\":%1$d}"::formatted);
       Path file = Files.write(folder.resolve("rated.jsonl"), rated.toList());
       Submission notes = Submission.fresh().withInput("notes");
-      ingest.submit(notes, List.of(file.toString()), Optional.of(runner));
+      ingest.submit(JointBatch.of(notes, List.of(file.toString())), Optional.of(runner));
       assertThat(engine.run(old, Mode.INCREMENTAL).changedRecords()).isEqualTo(3);
       // Only the new job declares this input, so the executors need both jobs to keep it.
       ingest.submit(Submission.fresh().withInput("drafts"), List.of(file));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Stage;
@@ -24,7 +25,13 @@ import org.apache.spark.SparkEnv;
 /** A workflow of tasks that only send and receive, and checks that each got just what was sent. */
 final class SyntheticWorkflow implements AutoCloseable {
   static final JobCode NO_JOB =
-      new JobCode("none", new Graph(List.of(), List.of(), null), "none", List.of());
+      new JobCode(
+          "none",
+          new Graph(List.of(), List.of(), null),
+          "none",
+          List.of(),
+          PlanFingerprint.NONE,
+          Map.of());
 
   /** How much a task sends to each shard of each stage. */
   record Load(int blocks, int blockBytes) implements Serializable {}

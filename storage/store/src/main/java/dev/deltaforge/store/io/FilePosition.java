@@ -1,8 +1,4 @@
 package dev.deltaforge.store.io;
 
 /** One byte of a file, and how many bytes it stands for. */
-public record FilePosition(String path, long position, long bytes) {
-  public FilePosition(String path, long position) {
-    this(path, position, 1);
-  }
-}
+public record FilePosition(String path, long position, long bytes) {}

@@ -43,10 +43,6 @@ public record FolderCopier(
   /** Starts the name of an empty file that is in a bucket until a delete is known to have ended. */
   private static final String DELETING = "delete-under-way-";
 
-  public FolderCopier(Storage source, Storage target, Predicate<String> leftOut) {
-    this(source, target, leftOut, Optional.empty(), true);
-  }
-
   /** Refuses a target in which an earlier copy's delete of a data file may yet arrive. */
   public static void requireNoDeleteUnderWay(Storage target) {
     if (target.hasLateRequests()

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
@@ -101,7 +102,8 @@ public final class CopiedLogs {
       return;
     }
     String used = home;
-    if (!new FolderCopier(target, target, this::wasCut).update(used, otherHome)) {
+    if (!new FolderCopier(target, target, this::wasCut, Optional.empty(), true)
+        .update(used, otherHome)) {
       throw new DamagedFileException(used, "something else is writing to this copy");
     }
     home = otherHome;

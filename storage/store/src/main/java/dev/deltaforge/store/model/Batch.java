@@ -70,18 +70,7 @@ public record Batch(
       boolean snapshot,
       Instant received,
       List<Part> parts) {
-    this(id, input, content, snapshot, received, parts, null);
-  }
-
-  public Batch(
-      String id,
-      String input,
-      String content,
-      boolean snapshot,
-      Instant received,
-      List<Part> parts,
-      Operation operation) {
-    this(id, input, content, snapshot, received, parts, operation, null);
+    this(id, input, content, snapshot, received, parts, null, null);
   }
 
   /** Returns this batch as one of a source. */
@@ -92,7 +81,7 @@ public record Batch(
   /** Returns a batch that has no lines and only carries out an operation. */
   public static Batch of(
       String id, String input, String content, Instant received, Operation operation) {
-    return new Batch(id, input, content, false, received, List.of(), operation);
+    return new Batch(id, input, content, false, received, List.of(), operation, null);
   }
 
   /** Returns one batch with the lines of these, which have one id and different inputs. */

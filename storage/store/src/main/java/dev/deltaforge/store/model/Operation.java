@@ -58,10 +58,6 @@ public sealed interface Operation extends Serializable {
       sources = Objects.requireNonNullElse(sources, Map.of());
     }
 
-    public Rollback(long toVersion) {
-      this(toVersion, Map.of());
-    }
-
     @Override
     public Batch.Kind kind() {
       return Batch.Kind.ROLLBACK;

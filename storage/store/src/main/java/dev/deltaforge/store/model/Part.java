@@ -57,10 +57,6 @@ public record Part(
    */
   public record Original(String file, long start, long size) implements Serializable {}
 
-  public Part(Segment index, Segment bodies, long rawBytes) {
-    this(index, bodies, rawBytes, null, null, null);
-  }
-
   public Part(
       Segment index,
       Segment bodies,

@@ -39,10 +39,6 @@ public record SourceMove(
     replaces = Objects.requireNonNullElse(replaces, List.of());
   }
 
-  public SourceMove(String name, SourcePosition from, SourcePosition to) {
-    this(name, from, to, List.of(), null);
-  }
-
   public SourceMove(
       String name, SourcePosition from, SourcePosition to, List<String> replaces, Long fence) {
     this(name, from, to, replaces, fence, null);

@@ -45,14 +45,10 @@ public final class TableChanges {
   }
 
   /**
-   * Writes {@code {"op": "-" or "+", "row": {…}}} on a line for each row that was removed or added.
-   * If this throws, the lines so far are only some of them, and whoever reads them must be told.
+   * Writes {@code {"op": "-" or "+", "row": {…}}} on a line for each row that was removed or added
+   * under a key or its leading fields. If this throws, the lines so far are only some of them, and
+   * whoever reads them must be told.
    */
-  public void writeTo(OutputStream lines) throws IOException {
-    writeTo(lines, List.of());
-  }
-
-  /** As {@link #writeTo(OutputStream)}, for the rows under a key or its leading fields. */
   public void writeTo(OutputStream lines, List<String> key) throws IOException {
     try (SegmentReader reader = new SegmentReader(files);
         JsonGenerator out = RowJson.generator(lines)) {

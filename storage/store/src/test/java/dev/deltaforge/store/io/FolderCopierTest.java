@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,7 +25,8 @@ class FolderCopierTest {
     }
     List<Object> groups = new ArrayList<>();
     Storage source = noting(groups, new LocalStorage(from));
-    FolderCopier copier = new FolderCopier(source, new LocalStorage(to), path -> false);
+    FolderCopier copier =
+        new FolderCopier(source, new LocalStorage(to), path -> false, Optional.empty(), true);
 
     assertThat(copier.update("uploads", "uploads")).isTrue();
     assertThat(copier.update("logs", "logs")).isTrue();

@@ -41,7 +41,7 @@ class BatchEntryTest {
         List.of(
             new Operation.Quarantine(records, "why"),
             new Operation.Release(records),
-            new Operation.Rollback(7))) {
+            new Operation.Rollback(7, Map.of()))) {
       Batch batch = Batch.of("b", "pages", "c", Instant.EPOCH, operation);
 
       assertThat(BatchEntry.decodeBody(BatchEntry.encodeBody(List.of(batch))))

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Retention;
+import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.Storage;
@@ -146,7 +147,7 @@ class OldVersionsTest {
     publish(3, 3);
     assertThat(publisher.store.kept().baseOf(1)).isEqualTo(65);
 
-    publisher.store.clean(new Retention(48, Duration.ofDays(1)));
+    publisher.store.clean(RetentionOptions.of(new Retention(48, Duration.ofDays(1))));
 
     for (int version = 1; version <= versions; version += 8) {
       assertThat(publisher.store.kept().baseOf(version)).isEqualTo(versions);
@@ -220,7 +221,7 @@ class OldVersionsTest {
 
   private List<String> changes(long from, long to) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    tables.changes(TABLE, from, to).writeTo(out);
+    tables.changes(TABLE, from, to).writeTo(out, List.of());
     return out.toString(StandardCharsets.UTF_8).lines().toList();
   }
 }

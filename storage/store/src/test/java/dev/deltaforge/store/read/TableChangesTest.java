@@ -162,7 +162,7 @@ class TableChangesTest {
 
   private List<String> changes(long from, long to) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    tables.changes(TABLE, from, to).writeTo(out);
+    tables.changes(TABLE, from, to).writeTo(out, List.of());
     return out.toString(StandardCharsets.UTF_8).lines().toList();
   }
 
