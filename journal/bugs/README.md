@@ -135,6 +135,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A delete marker in another letter case was ignored without a word](a-marker-in-another-case-is-ignored-without-a-word.md)
 - [A delete missed a row in a PostgreSQL partition](a-delete-misses-a-row-in-a-postgres-partition.md)
 - [A delete removed the wrong row under another replica identity](debezium-deletes-the-wrong-row-under-another-replica-identity.md)
+- [A change of the key nulled a large array, under a false declaration](debezium-nulls-an-array-when-its-key-changes.md)
 - [A delete under another key converter deleted nothing](a-debezium-delete-under-another-key-deletes-nothing.md)
 - [A deployment during a takeover left no store open](a-deployment-during-a-takeover-leaves-no-store-open.md)
 - [A deployment forgot the payloads that came during its build](a-deployment-forgets-the-payloads-that-came-during-its-build.md)

@@ -34,6 +34,21 @@ record ChangeEvent(String operation, Payload before, Payload after, JsonSpan sou
   }
 
   /**
+   * Returns whether the event may be an update under another identity, which omits unchanged large
+   * values. A change of the key ends in a create without an old row. An index as the identity sends
+   * an old row, but its columns are NOT NULL, so a nullable column's old value rules that out.
+   */
+  boolean mayOmitLargeValues(boolean changesKey) throws IOException {
+    return sourceText("connector").equals("postgresql")
+        && (before == null
+            ? changesKey
+            : before.value().fields().entrySet().stream()
+                .noneMatch(
+                    it ->
+                        !it.getValue().isNull() && before.type().child(it.getKey()).isOptional()));
+  }
+
+  /**
    * Names the snapshot that the event is part of, by its place in the log. Returns null for a
    * change, and for an incremental snapshot, beside which the changes go on.
    */

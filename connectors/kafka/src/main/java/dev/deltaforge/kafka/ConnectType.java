@@ -27,9 +27,14 @@ import java.util.regex.Pattern;
  * @param unit that of a time or a duration, and otherwise null
  */
 record ConnectType(
-    String type, String name, int scale, ChronoUnit unit, Map<String, ConnectType> children) {
+    String type,
+    String name,
+    int scale,
+    ChronoUnit unit,
+    boolean isOptional,
+    Map<String, ConnectType> children) {
   /** That of a message which has no schema. */
-  static final ConnectType UNKNOWN = new ConnectType("", "", 0, null, Map.of());
+  static final ConnectType UNKNOWN = new ConnectType("", "", 0, null, false, Map.of());
 
   /** The times and durations. One whose name has no unit is in milliseconds. */
   private static final Pattern TIME =
@@ -37,6 +42,7 @@ record ConnectType(
           "(?:io\\.debezium\\.time|org\\.apache\\.kafka\\.connect\\.data)\\.(Micro|Nano|)(Time|Timestamp|Duration)");
 
   private static final String ITEMS = "items";
+  private static final String JSON = "io.debezium.data.Json";
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
   static final Set<Shape.Scalar> NUMBERS =
       Set.of(
@@ -60,7 +66,12 @@ record ConnectType(
     String scale = parameters == null ? "" : parameters.text("scale");
     String name = schema.text("name");
     return new ConnectType(
-        type, name, scale.isEmpty() ? 0 : Integer.parseInt(scale), unitOf(name), children);
+        type,
+        name,
+        scale.isEmpty() ? 0 : Integer.parseInt(scale),
+        unitOf(name),
+        schema.text("optional").equals("true"),
+        children);
   }
 
   private static ChronoUnit unitOf(String name) {
@@ -81,11 +92,21 @@ record ConnectType(
 
   /** Returns the type of a struct whose only field has this type. */
   ConnectType asField(String field) {
-    return !isKnown() ? UNKNOWN : new ConnectType("struct", "", 0, null, Map.of(field, this));
+    return !isKnown()
+        ? UNKNOWN
+        : new ConnectType("struct", "", 0, null, false, Map.of(field, this));
   }
 
   boolean isKnown() {
     return !type.isEmpty();
+  }
+
+  /** Debezium has no placeholder for most arrays, for bits, or for bytes that it sends as text. */
+  boolean mayLackPlaceholder(Shape field) {
+    Shape shape = field instanceof Shape.Maybe maybe ? maybe.value() : field;
+    return shape == Shape.Scalar.BYTES
+        ? !type.equals("bytes") || !name.isEmpty()
+        : !(shape instanceof Shape.Scalar || shape instanceof Shape.Choice || name.equals(JSON));
   }
 
   /**
@@ -148,7 +169,7 @@ record ConnectType(
           NUMBERS.contains(shape)
               ? null
               : "\"" + LocalDate.ofEpochDay(Long.parseLong(value.text())) + "\"";
-      case "io.debezium.data.Json" -> shape instanceof Shape.Scalar ? null : json(value.text());
+      case JSON -> shape instanceof Shape.Scalar ? null : json(value.text());
       // This is a decimal under decimal.handling.mode=string. With no schema, it could be Base64.
       default ->
           type.equals("string") && NUMBERS.contains(shape) && NUMBER.matcher(value.text()).matches()

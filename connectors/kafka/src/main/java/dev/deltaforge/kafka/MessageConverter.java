@@ -121,8 +121,27 @@ final class MessageConverter {
     var unused = keyOf(row, change);
     if (isComplete(change, row.value(), event.disprovesFullIdentity())) {
       requireAllColumns(row.value());
+      boolean changesKey = change.message.headers().lastHeader("__debezium.oldkey") != null;
+      if (!format.takesNulls() && event.mayOmitLargeValues(changesKey)) {
+        requireTrueNulls(row);
+      }
       change.line = lines.upsertOf(row);
       change.snapshot = event.snapshot();
+    }
+  }
+
+  /** A sound event can have the same bytes, so it must not be skipped as a partial update. */
+  private void requireTrueNulls(Payload row) throws DoubtException {
+    for (Map.Entry<String, JsonSpan> column : row.value().fields().entrySet()) {
+      String name = column.getKey();
+      Shape shape = column.getValue().isNull() ? lines.shapeOf(name) : null;
+      if (shape != null && row.type().child(name).mayLackPlaceholder(shape)) {
+        throw new DoubtException(
+            "has null in the column '%s', which Debezium also sends for an unchanged large value"
+                .formatted(name),
+            "Unless the table had REPLICA IDENTITY FULL by then, set that, and have Debezium snapshot it again. Then "
+                + KafkaErrors.addAgainWith("nulls=take"));
+      }
     }
   }
 

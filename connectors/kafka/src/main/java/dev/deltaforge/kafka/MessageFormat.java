@@ -27,6 +27,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  *
  * @param keys "text" or "json" if the operator has said how keys are written, and otherwise empty
  * @param skipsPartialUpdates whether updates that lack an unchanged column are left out
+ * @param takesNulls whether the operator has checked that a doubtful null is a true one
  * @param placeholders the JSON that Debezium sends in place of an unchanged column, for each type
  * @param skipped the messages that the operator has chosen to go on without
  * @param leastRetentionMillis the operator's word that the topic always keeps tombstones so long
@@ -37,12 +38,14 @@ record MessageFormat(
     String keys,
     ConnectorSettings connector,
     boolean skipsPartialUpdates,
+    boolean takesNulls,
     List<byte[]> placeholders,
     List<Range> skipped,
     OptionalLong leastRetentionMillis) {
   static final String RETENTION = "delete.retention.ms";
   private static final String FORMAT = "format";
   private static final String KEYS = "keys";
+  private static final String NULLS = "nulls";
   private static final String PARTIAL_UPDATES = "partial_updates";
   private static final String PLACEHOLDER = "placeholder";
   private static final String SETTINGS = "settings";
@@ -68,7 +71,8 @@ record MessageFormat(
       first, which keeps its position.""";
 
   static final Set<String> OPTIONS =
-      Set.of(FORMAT, KEYS, PARTIAL_UPDATES, PLACEHOLDER, RETENTION, SETTINGS, SKIP, TOMBSTONES);
+      Set.of(
+          FORMAT, KEYS, NULLS, PARTIAL_UPDATES, PLACEHOLDER, RETENTION, SETTINGS, SKIP, TOMBSTONES);
 
   /** What a tombstone does. */
   enum Tombstones {
@@ -108,6 +112,7 @@ record MessageFormat(
         choice(options, KEYS, "text", "json"),
         ConnectorSettings.of(options, isDebezium),
         choice(options, PARTIAL_UPDATES, "stop", "skip").equals("skip"),
+        choice(options, NULLS, "stop", "take").equals("take"),
         formsOf(options.getOrDefault(PLACEHOLDER, "__debezium_unavailable_value")),
         Stream.ofNullable(options.get(SKIP))
             .flatMap(ranges -> Stream.of(ranges.split(",", -1)))

@@ -121,6 +121,7 @@ class MessageConverterTest {
   void aNullIsTakenUnlessItsUpdateDisprovesTheFullIdentity() {
     String event =
         "{'op':'u','before':%s,'after':{'id':1,'tags':null},'source':{'connector':'%s'}}";
+    converter = converter(Map.of("format", "debezium", "nulls", "take"));
     assertThat(line("1", event.formatted("{'id':1}", "postgresql")))
         .isEqualTo("{'id':1,'tags':null}")
         .isEqualTo(line("1", event.formatted(null, "mysql")));
@@ -128,6 +129,31 @@ class MessageConverterTest {
         .hasMessageContainingAll("'tags'", "REPLICA IDENTITY FULL", "partial_updates=skip");
     converter = converter(Map.of("format", "debezium", "partial_updates", "skip"));
     assertThat(line("1", event.formatted(null, "postgresql"))).isEmpty();
+  }
+
+  @Test
+  void aNullWithoutAPlaceholderNeedsProofOfTheFullIdentityOrConsent() {
+    String event =
+        """
+        {'schema':{'type':'struct','fields':[{'field':'before','type':'struct','fields':[
+          {'field':'id','type':'int64','optional':false},{'field':'text','type':'string','optional':true}]}]},
+         'payload':{'op':'%s','before':%s,'after':{'id':1,'%s':null},'source':{'connector':'postgresql'}}}""";
+    String unproven = "{'id':1,'text':null}";
+    converter = converter(Map.of("format", "debezium", "partial_updates", "skip"));
+    for (String column : List.of("tags", "hash")) {
+      assertThatThrownBy(() -> line("1", event.formatted("u", unproven, column)))
+          .hasMessageContainingAll("'" + column + "'", "REPLICA IDENTITY FULL", "nulls=take");
+      assertThat(line("1", event.formatted("u", "{'id':1,'text':'old'}", column)))
+          .isEqualTo("{'id':1,'%s':null}", column)
+          .isEqualTo(line("1", event.formatted("c", null, column)));
+    }
+    assertThat(line("1", event.formatted("u", unproven, "text"))).contains("'text':null");
+
+    ConsumerRecord<byte[], byte[]> newKey = message("1", event.formatted("c", null, "tags"));
+    newKey.headers().add("__debezium.oldkey", json("2"));
+    assertThat(converter.convert(newKey).refusal).hasMessageContaining("nulls=take");
+    converter = converter(Map.of("format", "debezium", "nulls", "take"));
+    assertThat(converter.convert(newKey).line).isEqualTo(json("{'id':1,'tags':null}"));
   }
 
   @Test

@@ -302,7 +302,8 @@ class DebeziumIT {
       add(url, Map.of("format", "debezium"));
       database.sql(
           """
-          CREATE TABLE items (id bigint PRIMARY KEY, shop int NOT NULL, note text, scores float8[]);
+          CREATE TABLE items (id bigint PRIMARY KEY, shop int NOT NULL, note text,
+            scores float8[], CONSTRAINT wide UNIQUE (id, shop));
           ALTER TABLE items ALTER scores SET STORAGE EXTERNAL;
           INSERT INTO items SELECT 1, 1, 'new', array_agg(i + 0.5) FROM generate_series(1, 3000) i""");
       connect.snapshot("first");
@@ -317,19 +318,27 @@ class DebeziumIT {
       database.sql(
           """
           ALTER TABLE items REPLICA IDENTITY DEFAULT;
-          UPDATE items SET note = 'default' WHERE id = 1""");
-      assertThatThrownBy(() -> syncAt(5))
-          .hasMessageContainingAll("offset 4", "'scores'", "REPLICA IDENTITY FULL");
+          UPDATE items SET note = 'default' WHERE id = 1;
+          UPDATE items SET id = 3 WHERE id = 1;
+          ALTER TABLE items REPLICA IDENTITY USING INDEX wide;
+          UPDATE items SET shop = 2 WHERE id = 3""");
+      for (int offset : List.of(4, 7, 8)) {
+        add(url, Map.of("format", "debezium", "skip", "0:0-" + (offset - 1)));
+        assertThatThrownBy(() -> syncAt(9))
+            .hasMessageContainingAll("offset " + offset, "'scores'", "REPLICA IDENTITY FULL");
+      }
 
       database.sql("ALTER TABLE items REPLICA IDENTITY FULL");
       connect.kill();
       connect.snapshot("second");
-      kafka.awaitEnd(TOPIC, 0, 7);
-      database.sql("UPDATE items SET id = 4 WHERE id = 1");
-      add(url, Map.of("format", "debezium", "partial_updates", "skip"));
-      String snapshot = snapshotThatStops(10);
-      add(url, Map.of("format", "debezium", "partial_updates", "skip", "snapshots", snapshot));
-      syncAt(10);
+      kafka.awaitEnd(TOPIC, 0, 11);
+      database.sql("UPDATE items SET id = 4 WHERE id = 3; UPDATE items SET id = 5 WHERE id = 2");
+      var options =
+          new HashMap<>(Map.of("format", "debezium", "partial_updates", "skip", "nulls", "take"));
+      add(url, options);
+      options.put("snapshots", snapshotThatStops(17));
+      add(url, options);
+      syncAt(17);
       library.service.run(Mode.AUTO, status -> {});
       assertThat(library.export().get("items"))
           .hasSize(2)
@@ -338,9 +347,13 @@ class DebeziumIT {
     }
   }
 
-  @Test
+  @ParameterizedTest
+  @CsvSource({"base64", "bytes"})
   void soDoesOneThatMayStandForAnUnchangedScalar(
-      @TempDir Path databaseHome, @TempDir Path kafkaHome, @TempDir Path connectHome)
+      String binaryMode,
+      @TempDir Path databaseHome,
+      @TempDir Path kafkaHome,
+      @TempDir Path connectHome)
       throws Exception {
     try (var postgres = new PostgresServer(databaseHome);
         var broker = new KafkaBroker(kafkaHome);
@@ -355,7 +368,8 @@ class DebeziumIT {
               pipeline.output(
                   "items", pipeline.input(Input.of("items", Scalars.class, "id")), "id"));
       String url = kafka.create(TOPIC, 1);
-      add(url, Map.of("format", "debezium"));
+      var options = new HashMap<>(Map.of("format", "debezium", "binary.handling.mode", binaryMode));
+      add(url, options);
       database.sql(
           """
           CREATE TABLE items (id bigint PRIMARY KEY, note text, bits varbit, amount numeric(1000),
@@ -366,15 +380,22 @@ class DebeziumIT {
           INSERT INTO items (id, note, amount) VALUES (1, repeat('x', 3000), repeat('7', 90)::numeric);
           INSERT INTO items (id, blob) VALUES (2, repeat('x', 9000)::bytea);
           INSERT INTO items VALUES (3, '', '101', 1, 'x', NULL, NULL)""");
-      connect.snapshot("first");
+      connect.snapshot("first", "binary.handling.mode=" + binaryMode);
       kafka.awaitEnd(TOPIC, 0, 4);
-      syncAt(4);
+      // True nulls pass.
+      database.sql(
+          """
+          ALTER TABLE items REPLICA IDENTITY FULL;
+          UPDATE items SET note = 'seen' WHERE id = 3;
+          ALTER TABLE items REPLICA IDENTITY DEFAULT""");
+      syncAt(5);
 
       List<String> columns = List.of("bits", "amount", "blob");
       SoftAssertions each = new SoftAssertions();
       for (int row = 0; row < columns.size(); row++) {
-        int offset = 4 + row;
-        add(url, Map.of("format", "debezium", "skip", "0:0-" + (offset - 1)));
+        int offset = 5 + row;
+        options.put("skip", "0:0-" + (offset - 1));
+        add(url, options);
         String others =
             row == 0
                 ? "amount = 1, blob = 'x'"
@@ -384,6 +405,17 @@ class DebeziumIT {
                 .formatted(others, row));
         each.assertThat(catchThrowable(() -> syncAt(offset + 1)))
             .as(columns.get(row))
+            .hasMessageContainingAll(
+                "offset " + offset, "'" + columns.get(row) + "'", "REPLICA IDENTITY FULL")
+            .hasMessageNotContaining("skip=");
+      }
+      // Each change of a key is a delete, a tombstone and a create.
+      for (int row : List.of(0, 2)) {
+        int offset = row == 0 ? 10 : 13;
+        options.put("skip", "0:0-" + (offset - 1));
+        add(url, options);
+        database.sql("UPDATE items SET id = id + 10 WHERE id = " + row);
+        each.assertThat(catchThrowable(() -> syncAt(offset + 1)))
             .hasMessageContainingAll(
                 "offset " + offset, "'" + columns.get(row) + "'", "REPLICA IDENTITY FULL");
       }
