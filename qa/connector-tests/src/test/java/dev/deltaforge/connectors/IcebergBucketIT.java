@@ -3,12 +3,16 @@ package dev.deltaforge.connectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.iceberg.BucketFiles;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.s3server.S3Server;
 import dev.deltaforge.store.metadata.Registry;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.jdbc.JdbcCatalog;
@@ -29,8 +33,11 @@ class IcebergBucketIT {
       try {
         String url = "iceberg:http://127.0.0.1:" + catalog.getURI().getPort();
         library.service.addConnector(ConnectorSpec.sink("lake", url), null);
-        for (int round = 0; round < 3; round++) {
-          library.publish("a", "text " + round, "k" + round, "new", "k" + (round - 1), null);
+        var random = new Random(4);
+        List<List<JsonNode>> versions = new ArrayList<>();
+        for (int keys : List.of(600, 20, 20)) {
+          library.publishRandom(random, keys);
+          versions.add(library.export().get("books"));
           library.service.syncConnector(ConnectorSpec.Kind.SINK, "lake", Resume.NONE);
 
           var books =
@@ -38,8 +45,12 @@ class IcebergBucketIT {
           String metadata = books.operations().current().metadataFileLocation();
           assertThat(metadata).startsWith(warehouse);
           assertThat(reader.rows(metadata, "main"))
-              .hasSize(2)
+              .hasSizeGreaterThan(400)
               .containsExactlyInAnyOrderElementsOf(library.export().get("books"));
+          for (int version = 1; version <= versions.size(); version++) {
+            assertThat(reader.rows(metadata, "v" + version))
+                .containsExactlyInAnyOrderElementsOf(versions.get(version - 1));
+          }
         }
       } finally {
         catalog.stop();

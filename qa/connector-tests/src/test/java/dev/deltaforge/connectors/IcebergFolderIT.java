@@ -97,12 +97,12 @@ class IcebergFolderIT {
     add(lake, Map.of("versions", "4", "grace", "0"));
     var random = new Random(1);
     Map<Long, Map<String, List<JsonNode>>> exports = new HashMap<>();
-    publishRandom(random, 600);
+    library.publishRandom(random, 600);
     sync();
     for (int round = 0; round < 20; round++) {
       exports.clear();
       for (int i = 0; i < 4; i++) {
-        publishRandom(random, 1 + random.nextInt(12));
+        library.publishRandom(random, 1 + random.nextInt(12));
         exports.put(library.store.head().number(), library.export());
       }
       sync();
@@ -174,7 +174,7 @@ class IcebergFolderIT {
     add(lake, Map.of());
     var random = new Random(2);
     for (int version = 1; version <= 12; version++) {
-      publishRandom(random, 100);
+      library.publishRandom(random, 100);
       Stream.generate(
               () -> CompletableFuture.runAsync(this::sync, work -> new Thread(work).start()))
           .limit(3)
@@ -190,14 +190,14 @@ class IcebergFolderIT {
   void lostOrDamagedFilesAreMendedByALoad() throws IOException {
     add(lake, Map.of());
     var random = new Random(3);
-    publishRandom(random, 600);
+    library.publishRandom(random, 600);
     sync();
-    publishRandom(random, 20);
+    library.publishRandom(random, 20);
     sync();
     for (Path vectors : files("books/data", ".puffin")) {
       Files.write(vectors, new byte[(int) Files.size(vectors)]);
     }
-    publishRandom(random, 20);
+    library.publishRandom(random, 20);
     assertThatThrownBy(this::sync).hasMessageContaining("The next try mends that");
     sync();
     compare(library.export(), "v3");
@@ -205,7 +205,7 @@ class IcebergFolderIT {
     for (Path index : files("books/_deltaforge", "")) {
       Files.delete(index);
     }
-    publishRandom(random, 20);
+    library.publishRandom(random, 20);
     assertThatThrownBy(this::sync).hasMessageContaining("--reload");
     for (Path manifest : files("books/metadata", ".avro")) {
       Files.delete(manifest);
@@ -219,7 +219,7 @@ class IcebergFolderIT {
   @ValueSource(ints = {1, 2})
   void metadataThatIsPutBackLeadsToWholeTables(int sweeps) throws IOException {
     add(lake, Map.of("versions", "1", "grace", "0"));
-    publishRandom(new Random(7), 600);
+    library.publishRandom(new Random(7), 600);
     sync();
     Map<Path, byte[]> backup = new HashMap<>();
     for (Path file : metadataFiles()) {
@@ -382,7 +382,7 @@ class IcebergFolderIT {
       var random = new Random(5);
       Map<String, List<JsonNode>> expected = new LinkedHashMap<>();
       for (int version = 1; version <= 10; version++) {
-        publishRandom(random, version == 1 ? 600 : 20);
+        library.publishRandom(random, version == 1 ? 600 : 20);
         sync();
         library.sync("rest", false, null);
         for (var table : library.export().entrySet()) {
@@ -425,19 +425,6 @@ class IcebergFolderIT {
     return TableMetadataParser.fromJson(Files.readString(lake.resolve(file)))
         .currentSnapshot()
         .summary();
-  }
-
-  private void publishRandom(Random random, int keys) throws IOException {
-    library.publish(
-        random
-            .ints(0, 700)
-            .distinct()
-            .limit(keys)
-            .boxed()
-            .flatMap(
-                key ->
-                    Stream.of("b" + key, random.nextInt(5) == 0 ? null : "w" + random.nextInt(300)))
-            .toArray(String[]::new));
   }
 
   private void add(Object location, Map<String, String> options) {

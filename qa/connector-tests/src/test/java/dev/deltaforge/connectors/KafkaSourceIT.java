@@ -236,6 +236,25 @@ class KafkaSourceIT {
   }
 
   @Test
+  void aReloadAsksBeforeItUndoesASkipOfFormat6() throws Exception {
+    put(0, "a", "1");
+    synced(Resume.NONE);
+    put(0, "a", "wrong");
+    synced(Resume.NONE);
+    library.store.rollBack("undo", 1, true);
+    var at = library.store.sources().of("in").orElseThrow();
+    try (var upload = library.store.upload()) {
+      String id = SourceMove.idPrefixOf("in") + Folders.uniqueName(at.point().step() + 1);
+      upload.accept(new SourceMove("in", at, at.pausedAt(null)).alone(id));
+    }
+
+    assertThatThrownBy(() -> synced(Resume.RELOAD))
+        .hasMessageContainingAll("skipped", "--confirm overwrite");
+    assertThat(published()).isEqualTo("a=1");
+    assertThat(synced(Resume.RELOAD, OVERWRITE)).isEqualTo("a=wrong");
+  }
+
+  @Test
   void onlyCommittedTransactionsCount() throws Exception {
     try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
       producer.initTransactions();
@@ -387,22 +406,38 @@ class KafkaSourceIT {
     assertThat(synced(Resume.RELOAD, MISSING)).isEqualTo("kept=1");
   }
 
-  @Test
-  void aReloadThatMustWaitChangesNothing() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReloadThatMustWaitChangesNothing(boolean isLost) throws Exception {
+    topic += "-wide";
+    url = kafka.create(topic, 3);
+    add(Map.of());
+    long now = System.currentTimeMillis();
     try (var producer = kafka.producer(Map.of())) {
       put(1, "a", "old");
-      long ahead = System.currentTimeMillis() + 600_000;
-      producer.send(new ProducerRecord<>(topic, 1, ahead, "a", book("a", "new"))).get();
+      producer.send(new ProducerRecord<>(topic, 1, now + 900_000, "a", book("a", "new"))).get();
+      assertThat(synced(Resume.NONE)).isEqualTo("a=new");
+      producer.send(new ProducerRecord<>(topic, 2, now + 600_000, "t", book("t", "2"))).get();
     }
-    assertThat(synced(Resume.NONE)).isEqualTo("a=new");
+    if (isLost) {
+      expire(2, 1);
+      stops("lost its position");
+    }
+    Consent[] consents = isLost ? new Consent[] {MISSING} : new Consent[0];
     try (var producer = openTransaction(0)) {
       producer.send(new ProducerRecord<>(topic, 0, "a", book("a", "aborted"))).get();
-      assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("open transaction");
+      assertThatThrownBy(() -> synced(Resume.RELOAD, consents))
+          .hasMessageContaining("open transaction");
       assertThat(published()).isEqualTo("a=new");
       producer.abortTransaction();
     }
     kafka.awaitEnd(topic, 0, 3);
-    assertThat(synced(Resume.RELOAD)).isEqualTo("a=new");
+    if (isLost) {
+      stops("lost its position");
+    }
+    String expected = isLost ? "a=new" : "a=new t=2";
+    assertThat(synced(Resume.RELOAD, consents)).isEqualTo(expected);
+    assertThat(synced(Resume.NONE)).isEqualTo(expected);
   }
 
   @ParameterizedTest

@@ -38,11 +38,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** A store whose job publishes its books as they are, and counts their words. */
 final class Library implements AutoCloseable {
@@ -185,6 +187,20 @@ final class Library implements AutoCloseable {
       rows.put(table.name(), TargetServer.exported(out.resolve(table.name())));
     }
     return rows;
+  }
+
+  /** Changes or deletes so many of 700 books. */
+  void publishRandom(Random random, int keys) throws IOException {
+    publish(
+        random
+            .ints(0, 700)
+            .distinct()
+            .limit(keys)
+            .boxed()
+            .flatMap(
+                key ->
+                    Stream.of("b" + key, random.nextInt(5) == 0 ? null : "w" + random.nextInt(300)))
+            .toArray(String[]::new));
   }
 
   @Override

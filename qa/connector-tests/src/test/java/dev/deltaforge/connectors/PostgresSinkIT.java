@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -521,9 +522,9 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @ParameterizedTest
-  @CsvSource({"books,words", "words,books"})
-  void rowsThatAreRestoredWhileAnotherTableIsMergedAreLoadedAgain(String merged, String restored)
-      throws Exception {
+  @CsvSource({"books,words,true", "books,words,false", "words,books,true", "words,books,false"})
+  void rowsThatAreRestoredWhileAnotherTableIsMergedAreLoadedAgain(
+      String merged, String restored, boolean commitsFirst) throws Exception {
     add();
     library.publish("a", "red");
     sync(false);
@@ -531,24 +532,28 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     library.publish("a", "grey");
     sync(false);
     library.publish("b", "hen");
-    try (Connection holder = server.connect()) {
+    String edit = unguarded(restored, "DELETE FROM %1$s; INSERT INTO %1$s TABLE my_%1$s");
+    try (Connection user = server.connect();
+        Connection holder = server.connect()) {
       PostgresServer.sql(holder, "BEGIN; LOCK %s IN SHARE MODE".formatted(name + merged));
-      var step = CompletableFuture.supplyAsync(() -> catchThrowable(() -> sync(false)));
+      CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
       server.awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted");
       var restore =
-          CompletableFuture.supplyAsync(
-              () ->
-                  catchThrowable(
-                      () ->
-                          editUnguarded(
-                              restored, "DELETE FROM %1$s; INSERT INTO %1$s TABLE my_%1$s")));
+          new FutureTask<>(
+              () -> PostgresServer.sql(user, "BEGIN; " + edit + (commitsFirst ? "; COMMIT" : "")));
+      new Thread(restore).start();
       while (!restore.isDone()
           && server.sql("SELECT 1 FROM pg_locks WHERE NOT granted").size() < 2) {
         Thread.sleep(20);
       }
       PostgresServer.sql(holder, "COMMIT");
+      restore.get();
+      // An open restore lasts until the step has ended, or cannot go on without its lock.
+      while (!step.isDone() && server.sql("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty()) {
+        Thread.sleep(20);
+      }
+      PostgresServer.sql(user, "COMMIT");
       step.join();
-      assertThat(restore.join()).isNull();
     }
 
     syncAndCompare();
@@ -757,11 +762,16 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
             .formatted(name + table));
   }
 
-  /** Writes as {@code pg_restore --disable-triggers} does. */
   private void editUnguarded(String table, String edit) throws SQLException {
-    server.sql(
-        ("ALTER TABLE %1$s DISABLE TRIGGER ALL; " + edit + "; ALTER TABLE %1$s ENABLE TRIGGER ALL")
-            .formatted(name + table));
+    server.sql(unguarded(table, edit));
+  }
+
+  /** Writes as {@code pg_restore --disable-triggers} does. */
+  private String unguarded(String table, String edit) {
+    return ("ALTER TABLE %1$s DISABLE TRIGGER ALL; "
+            + edit
+            + "; ALTER TABLE %1$s ENABLE TRIGGER ALL")
+        .formatted(name + table);
   }
 
   private void deploySized(String... key) throws IOException {

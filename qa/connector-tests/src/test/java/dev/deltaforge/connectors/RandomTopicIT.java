@@ -57,6 +57,7 @@ class RandomTopicIT {
   private long first;
   private long end;
   private boolean hasSkipped;
+  private boolean isCompacted;
 
   @BeforeAll
   static void start(@TempDir Path home) throws Exception {
@@ -79,8 +80,21 @@ class RandomTopicIT {
   @ParameterizedTest
   @MethodSource("seeds")
   void theInputEqualsTheModel(long seed, @TempDir Path folder) throws Exception {
+    isCompacted = true;
+    follow(seed, folder);
+  }
+
+  /** Until a message expires or is skipped, this topic is reloaded without a question. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soItDoesWithoutCompaction(long seed, @TempDir Path folder) throws Exception {
+    follow(seed, folder);
+  }
+
+  private void follow(long seed, Path folder) throws Exception {
     random = new Random(seed * 7919);
-    String url = kafka.create(topic, 1, Map.of("cleanup.policy", "compact,delete"));
+    String url =
+        kafka.create(topic, 1, Map.of("cleanup.policy", isCompacted ? "compact,delete" : "delete"));
     try (var opened = new Library(folder);
         var producer = kafka.producer(Map.of("transactional.id", topic))) {
       library = opened;
@@ -173,13 +187,14 @@ class RandomTopicIT {
   }
 
   private void reload() {
+    boolean mayKeepKeys = !rows.isEmpty() && (isCompacted || first > 0);
     if (hasSkipped) {
       stops(Resume.RELOAD, "were skipped");
       versions.clear();
-    } else if (!rows.isEmpty()) {
+    } else if (mayKeepKeys) {
       stops(Resume.RELOAD, "Keys that the topic no longer has stay");
     }
-    sync(Resume.RELOAD, /* confirmsMissing= */ true);
+    sync(Resume.RELOAD, /* confirmsMissing= */ hasSkipped || mayKeepKeys);
     hasSkipped = false;
     applyFrom(first);
   }
