@@ -18,12 +18,31 @@ We have not measured the first and the third side by side. By the profile, stori
 
 ## Decisions
 
-- **A noise marker has the kept record's fingerprint,** so runs and clean-up treat it as any marker. It differs only in ending a quarantine, as the whole line would have. Otherwise the tables would depend on what a cache knew.
+- **A noise marker has the kept record's fingerprint,** so runs and clean-up treat it as any marker. Quarantines and revisits go by [the line that was sent](#what-was-last-sent).
 - **The cutover fences the batch log.** To check the function on acceptance is not enough, since a writer may stall after the check. `qa/model/noise.pml` has that variant.
 - **The function runs only in a process that can be ended.** A lone server forwards uploads to its child, and has it parse the inbox too. For lines that a server parses by itself, such as a source's, it sends the child or an ingest process only those whose bytes have changed. Parsing tasks have no fingerprints, so a cluster without ingest processes keeps all lines whole.
 - **A changed page is parsed once** on a lone server, whose child keeps the result for the run. On a cluster another process maps it, and parses it again for 1% of a noisy day. A full run never uses those results, and so shows a function that is not pure.
-- **Two rare orders of lines still depend on a cache,** and both outcomes are true to what was sent. A quarantine names the kept record, so a later line with that record's very bytes leaves it in force. To let any line end it would have an unchanged poison page stop the runs at each refetch. And a noisy JSON line leaves the kept record its validators from an archive, so a revisit of that very record matches, where it might have been listed for a refetch.
 - **`webindex` declares `Extract`,** and not its parsed page, since real sites put tokens in the fragments of their links.
+
+## What was last sent
+
+Quarantines and revisits ask whether a line has the same bytes as the one before. At first they compared with the kept record, and a noise marker only ended any quarantine. So whether A' had become a marker of A, which depends on a cache, could change a table:
+
+- A was kept, A' came, and the page was quarantined. After a marker, A stayed out and A' came back. After a whole line it was the reverse.
+- A' came as JSON after an archive's A. After a marker, a revisit of A matched, and its date kept out a late response.
+
+We had listed both as harmless, since each outcome was true to some line. The random test could not find them: no two of its fetches had the same bytes, and all were archives.
+
+| option | why not, or why |
+| --- | --- |
+| Any line ends a quarantine | An unchanged poison page would stop the runs at each refetch |
+| A flag that the kept record is not the last line | A' would still come back |
+| A dummy validator on every line | It mends only the revisits, and a stamped line cannot stay in its upload's file |
+| Refuse JSON beside archives | An export is JSON, and a crawl follows it |
+| **The key's stamp remembers the fingerprint that was sent** (`StandIn`) | Chosen. `KeyOrder` then computes just what it would from whole lines, and only noise markers change |
+
+It costs a row of the order set for each noisy JSON line, as each archive's record already did, and a lookup for each line once that set has rows.
+A repeat of A' now replaces the quarantined A and stays out. So a quarantine by key names both fingerprints, and `release --all` names none. Only a fingerprint that an operator types still names the stored record.
 
 ## Another Java
 

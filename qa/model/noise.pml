@@ -4,8 +4,8 @@
  * between any two steps, for ever too. markers.pml checks that a marker finds its basis.
  *
  * Checked: each version shows what its function makes of the last fetch, unless that fetch was
- * accepted before the change of function. A revisit confirms no page from before the change, and no
- * line with other bytes than a quarantined record's is left out.
+ * accepted before the change of function. A revisit confirms no page from before the change, and a
+ * quarantine ends just when it would have with whole lines.
  */
 #define BATCHES 3
 
@@ -23,6 +23,7 @@ byte live = 1; /* the newest version's */
 /* The key after all accepted batches, which is what a run that takes them all publishes. */
 byte kept = PAGE;
 byte fetched = PAGE; /* what whole lines would have left */
+byte standsIn; /* the line for which the kept record stands in, or 0 */
 byte validatorsOf = 1; /* the function under which its validators were stored */
 bool aside, wantedAside;
 bool excused; /* The last fetch was accepted before the cutover. */
@@ -33,7 +34,7 @@ bool publishedAside;
 byte hashedBy = 1;
 
 active proctype checker() {
-  assert((wantedAside || !aside) && (result(live, kept) == result(live, fetched) || (live == 2 && excused)))
+  assert(wantedAside == aside && (result(live, kept) == result(live, fetched) || (live == 2 && excused)))
 }
 
 active [2] proctype writer() {
@@ -83,13 +84,16 @@ check:
           excused = excused && (live == 1 || validatorsOf != since)
 #endif
        :: else ->
-          /* A quarantine outlasts only a line with the very bytes of the kept record. */
-          wantedAside = wantedAside && record == kept;
+          /* A quarantine outlasts only a line with the very bytes of the last. */
+          wantedAside = wantedAside && record == fetched;
 #ifdef NOISE_IS_A_REPEAT
           aside = aside && stored == kept;
-#else
+#elif defined(NO_STAND_IN)
           aside = aside && stored == kept && !isNoise;
+#else
+          aside = aside && record == (standsIn -> standsIn : kept);
 #endif
+          standsIn = (isNoise -> record : 0);
           kept = stored; fetched = record; validatorsOf = since; excused = isNoise && live == 1
        fi
      };

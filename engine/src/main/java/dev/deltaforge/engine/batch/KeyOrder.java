@@ -23,8 +23,10 @@ import java.util.function.Consumer;
  * </ul>
  *
  * <p>The key's validators are kept XORed with the fingerprint of the record that they came with, so
- * they match no other record. A line without a stamp thus never changes the key's stamp, and costs
- * no lookup of it.
+ * they match no other record. A line without a stamp thus never changes them.
+ *
+ * <p>After a noise marker, the key's record counts as the line that was sent, by a {@link StandIn}.
+ * So no outcome depends on whether a line became a marker.
  *
  * <p>One instance serves key after key. For one thread.
  */
@@ -33,7 +35,13 @@ public final class KeyOrder {
   private boolean hasRecord;
 
   /** The first half of the record's fingerprint, or 0 without a record. */
+  private long kept;
+
+  /** The same for the line that was sent, which differs only if that was noise. */
   private long record;
+
+  /** It is of another record only until a rollback's line has brought that record back. */
+  private StandIn standIn = StandIn.NONE;
 
   private int eventsPassed;
 
@@ -63,16 +71,16 @@ public final class KeyOrder {
   public void start(Cursor recordRow, Cursor orderRow, int keyEnd) {
     rewind();
     hasRecord = recordRow != null;
-    record = hasRecord ? ByteBuffer.wrap(recordRow.row()).getLong(keyEnd) : 0;
-    stamp = orderRow == null ? Stamp.NONE : Stamp.read(orderRow.row(), keyEnd, orderRow.length());
+    kept = hasRecord ? ByteBuffer.wrap(recordRow.row()).getLong(keyEnd) : 0;
+    restore(orderRow == null ? Stamp.NONE : Stamp.read(orderRow.row(), keyEnd, orderRow.length()));
   }
 
   /** Starts on a key, from what {@link #toBytes} gave in any process. */
   public void start(byte[] saved) {
     rewind();
     hasRecord = saved[0] != 0;
-    record = ByteBuffer.wrap(saved).getLong(1);
-    stamp = Stamp.read(saved, 1 + Long.BYTES, saved.length);
+    kept = ByteBuffer.wrap(saved).getLong(1);
+    restore(Stamp.read(saved, 1 + Long.BYTES, saved.length));
   }
 
   private void rewind() {
@@ -84,14 +92,25 @@ public final class KeyOrder {
   public byte[] toBytes() {
     RowWriter out = new RowWriter();
     out.writeFixed(hasRecord ? 1 : 0, 1);
-    out.writeFixed(record, Long.BYTES);
-    stamp.appendTo(out);
+    out.writeFixed(kept, Long.BYTES);
+    stamp().appendTo(out);
     return out.toArray();
   }
 
-  /** Supplies the saved stamp late, but before the first line that has a stamp. */
+  /** Supplies the saved stamp late, but before the first line. */
   public void restore(Stamp saved) {
-    stamp = saved;
+    standIn = StandIn.in(saved);
+    stamp = standIn.removeFrom(saved);
+    record = kept == standIn.kept() ? standIn.sent() : kept;
+  }
+
+  /** Gives the key the record of a line, or none if that is 0. */
+  private void keep(long next, StandIn ofLine) {
+    if (kept == standIn.kept() || ofLine.kept() != 0) {
+      standIn = ofLine;
+    }
+    kept = next;
+    record = kept == standIn.kept() ? standIn.sent() : kept;
   }
 
   /** Starts on a key that has neither a record nor a stamp. */
@@ -120,6 +139,8 @@ public final class KeyOrder {
               Arrays.stream(stamp.validators()).filter(it -> it != record).toArray());
     }
     if (event instanceof OrderEvent.SnapshotStart) {
+      // A rollback's line before a snapshot may not be read.
+      standIn = kept == standIn.kept() ? standIn : StandIn.NONE;
       floor = stamp;
       stamp = Stamp.NONE.withValidators(stamp.validators());
       awaitsSnapshotLine = true;
@@ -130,7 +151,7 @@ public final class KeyOrder {
       if (awaitsSnapshotLine) {
         awaitsSnapshotLine = false;
         hasRecord = false;
-        record = 0;
+        keep(0, StandIn.NONE);
         stamp = stamp.hasValue() ? stamp : Stamp.NONE;
       }
     }
@@ -138,7 +159,9 @@ public final class KeyOrder {
 
   /** Takes the key's next line: what follows the key in a row of a part's index. */
   public Outcome take(byte[] row, int keyEnd, int end) {
-    Stamp line = PartLayout.stampOf(row, keyEnd, end);
+    Stamp stored = PartLayout.stampOf(row, keyEnd, end);
+    StandIn ofLine = StandIn.in(stored);
+    Stamp line = ofLine.removeFrom(stored);
     if (line.isOlderThan(stamp)) {
       return Outcome.OLDER;
     }
@@ -154,7 +177,7 @@ public final class KeyOrder {
     long before = record;
     awaitsSnapshotLine = false;
     hasRecord = kind == PartLayout.Kind.UPSERT;
-    record = hasRecord ? ByteBuffer.wrap(row).getLong(keyEnd) : 0;
+    keep(hasRecord ? ByteBuffer.wrap(row).getLong(keyEnd) : 0, ofLine);
     if (!line.isEmpty()) {
       boolean keepsValidators = record == before && line.validators().length == 0;
       stamp = value.withValidators(keepsValidators ? stamp.validators() : boundToRecord(line));
@@ -180,8 +203,8 @@ public final class KeyOrder {
 
   /** Returns whether the key still has the record to which its value was tied. */
   public boolean isValueTiedToRecord() {
-    for (long kept : stamp.validators()) {
-      if (kept == record) {
+    for (long validator : stamp.validators()) {
+      if (validator == record) {
         return true;
       }
     }
@@ -190,7 +213,7 @@ public final class KeyOrder {
 
   /** Returns the key's stamp, as it is saved. */
   public Stamp stamp() {
-    return stamp;
+    return standIn.addTo(stamp);
   }
 
   /** Returns the key's validators as their line gave them, or noise if its record is gone. */
@@ -198,7 +221,7 @@ public final class KeyOrder {
     return boundToRecord(stamp);
   }
 
-  /** Returns the validator that the key's record has in any case: its fingerprint's first half. */
+  /** Returns the validator that the key's record has in any case: half a fingerprint, as sent. */
   public long ownValidator() {
     return record;
   }
@@ -218,8 +241,8 @@ public final class KeyOrder {
       if (hasRecord && named == 0) {
         return true;
       }
-      for (long kept : stamp.validators()) {
-        if (named == kept) {
+      for (long validator : stamp.validators()) {
+        if (named == validator) {
           return true;
         }
       }

@@ -30,8 +30,7 @@ import java.util.zip.CRC32C;
  * weight minus the position at which its key ends. All other rows have weight 1.
  *
  * <p>A <em>noise marker</em> stands for a line that differs from its basis's record, but gives the
- * same result. It has that record's fingerprint, its own stamp, and a weight lower by
- * 2<sup>30</sup>.
+ * same result. It has that record's fingerprint, and its own stamp with a {@link StandIn}.
  */
 public final class PartLayout {
   /** How many bytes a fingerprint has. */
@@ -51,8 +50,6 @@ public final class PartLayout {
 
   /** As {@link #KEEPS_SCALES}, and names were also matched in other letter cases. */
   public static final int MATCHES_ANY_CASE = 2;
-
-  private static final int NOISE = 1 << 30;
 
   private static final Kind[] KINDS = Kind.values();
 
@@ -90,16 +87,6 @@ public final class PartLayout {
     return -keyEnd;
   }
 
-  /** Returns the weight of a noise marker's row of the index. */
-  public static long weightOfNoise(int keyEnd) {
-    return -keyEnd - NOISE;
-  }
-
-  /** Returns whether the row of the index that a cursor stands on is a noise marker. */
-  public static boolean isNoise(Cursor line) {
-    return line.weight() < -NOISE;
-  }
-
   /** Returns whether the row of the index that a cursor stands on is a marker. */
   public static boolean isMarker(Cursor line) {
     return line.weight() < 0;
@@ -108,7 +95,7 @@ public final class PartLayout {
   /** Makes {@code out} the start of a marker's record: its partition, key and fingerprint. */
   public static void routeMarker(Cursor marker, int partitions, RowWriter out) {
     out.truncate(0).writeFixed(0, Partitions.PREFIX);
-    out.writeBytes(marker.row(), HEADER, FINGERPRINT - (int) (marker.weight() % NOISE));
+    out.writeBytes(marker.row(), HEADER, FINGERPRINT - (int) marker.weight());
     Partitions.route(out.bytes(), out.length() - FINGERPRINT, partitions);
   }
 

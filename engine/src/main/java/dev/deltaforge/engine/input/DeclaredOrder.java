@@ -200,6 +200,11 @@ public final class DeclaredOrder {
       }
     }
 
+    /** Returns the key's {@link KeyOrder#ownValidator}. */
+    public long sent() {
+      return order.ownValidator();
+    }
+
     /** Spares a read: the line that has just won holds this {@link DeclaredOrder#valueIn}. */
     public void supplyValue(Stamp value) {
       winningValue = value;

@@ -44,14 +44,16 @@ public final class LastingQuarantine {
             });
     String set = SetNames.quarantined(input);
     long kept = state.digest(set).rows();
-    if (!released.containsAll(quarantined) || kept > released.size()) {
+    if (!quarantined.stream().allMatch(it -> startsWithAny(it, released))
+        || kept > released.size()) {
       return true;
     }
     try (SegmentReader reader = new SegmentReader(store.storage())) {
       ZSetCursor rows = reader.set(state.segments(set));
       for (int partition = 0; kept > 0 && partition < store.partitions(); partition++) {
         for (Cursor row = rows.selectPartition(partition); row.next(); ) {
-          if (!startsWithAny(row, released)) {
+          String bytes = HexFormat.of().formatHex(row.row(), Partitions.PREFIX, row.length());
+          if (!startsWithAny(bytes, released)) {
             return true;
           }
         }
@@ -61,8 +63,7 @@ public final class LastingQuarantine {
   }
 
   /** No key is the start of another, so a row that starts with a key and a fingerprint has them. */
-  private static boolean startsWithAny(Cursor row, NavigableSet<String> revisions) {
-    String bytes = HexFormat.of().formatHex(row.row(), Partitions.PREFIX, row.length());
+  private static boolean startsWithAny(String bytes, NavigableSet<String> revisions) {
     String nearest = revisions.floor(bytes);
     return nearest != null && bytes.startsWith(nearest);
   }

@@ -27,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Finds out what some keys hold at the end of the log, pending batches included. */
 final class KeyLookup {
@@ -53,18 +54,18 @@ final class KeyLookup {
       DeclaredOrder declared =
           new DeclaredOrder(config, reader, set -> reader.set(state.segments(set)));
       for (RecordKey key : keys) {
-        KeyHistory history = new KeyHistory(operations, key.hex());
         Optional<Cursor> liveRow = key.findIn(live);
         Optional<Cursor> quarantinedRow = key.findIn(quarantined);
-        liveRow.ifPresent(row -> history.startLive(row, key.routed().length));
-        published.put(key.hex(), history.fingerprint());
-        quarantinedRow.ifPresent(row -> history.startQuarantined(row, key.routed().length));
-        histories.put(key.hex(), history);
         KeyOrder order = new KeyOrder();
         order.start(
             quarantinedRow.or(() -> liveRow).orElse(null),
             key.findIn(stamps).orElse(null),
             key.routed().length);
+        KeyHistory history = new KeyHistory(operations, key.hex(), order.ownValidator());
+        liveRow.ifPresent(row -> history.startLive(row, key.routed().length));
+        published.put(key.hex(), history.fingerprint());
+        quarantinedRow.ifPresent(row -> history.startQuarantined(row, key.routed().length));
+        histories.put(key.hex(), history);
         RowWriter routed = new RowWriter();
         routed.writeBytes(key.routed(), 0, key.routed().length);
         orders.put(key.hex(), declared.start(routed, order));
@@ -90,21 +91,21 @@ final class KeyLookup {
   }
 
   /**
-   * Returns the fingerprint of the key's record. If a pending batch deletes it, this is that of the
+   * Returns the names of the key's record. If a pending batch deletes it, this is that of the
    * published record, whose retraction may be what fails.
    */
-  Optional<String> present(RecordKey key) {
-    return Optional.ofNullable(histories.get(key.hex()).fingerprint())
-        .or(() -> Optional.ofNullable(published.get(key.hex())));
+  List<String> present(RecordKey key) {
+    List<String> names = histories.get(key.hex()).names();
+    return names.isEmpty() ? Stream.ofNullable(published.get(key.hex())).toList() : names;
   }
 
-  /** Returns the fingerprint of the key's record, if that is quarantined. */
-  Optional<String> quarantined(RecordKey key) {
+  /** Returns the names of the key's record, if that is quarantined. */
+  List<String> quarantined(RecordKey key) {
     if (unread != null) {
       throw unread;
     }
     KeyHistory history = histories.get(key.hex());
-    return history.note() == null ? Optional.empty() : Optional.of(history.fingerprint());
+    return history.note() == null ? List.of() : history.names();
   }
 
   /**
@@ -167,7 +168,7 @@ final class KeyLookup {
                 PartLayout.isUpsert(lines, keyEnd)
                     ? KeyHistory.fingerprintAt(lines.row(), keyEnd)
                     : null,
-                PartLayout.isNoise(lines));
+                order.sent());
       }
     }
   }

@@ -129,8 +129,9 @@ public record Quarantines(Store store, JobCode job) {
   }
 
   /**
-   * Returns every revision that can be in quarantine at the end of the log. Some may not be, but
-   * releasing those does nothing.
+   * Returns every key that can be in quarantine at the end of the log. Some may not be, but
+   * releasing those does nothing. It names no fingerprint, since a repeat of a line that was taken
+   * for noise replaces the quarantined record.
    */
   private List<Operation.Revision> mayBeQuarantined(
       Input<?> input, Version head, List<Batch> batches) {
@@ -146,14 +147,12 @@ public record Quarantines(Store store, JobCode job) {
         revisions.addAll(quarantine.records());
       }
     }
-    return List.copyOf(revisions);
+    return revisions.stream().map(it -> new Operation.Revision(it.key(), "")).distinct().toList();
   }
 
   /** Gives each key of the request the fingerprint that the batch is to name. */
   private List<Operation.Revision> resolve(
-      QuarantineRequest request,
-      BiFunction<KeyLookup, RecordKey, Optional<String>> find,
-      String lack) {
+      QuarantineRequest request, BiFunction<KeyLookup, RecordKey, List<String>> find, String lack) {
     if (isRepeatForDroppedInput(request)) {
       return List.of();
     }
@@ -188,10 +187,10 @@ public record Quarantines(Store store, JobCode job) {
             });
     List<Operation.Revision> records = new ArrayList<>();
     for (RecordKey key : keys) {
-      Optional<String> fingerprint = find.apply(lookup, key);
-      fingerprint.ifPresent(found -> records.add(new Operation.Revision(key.hex(), found)));
+      List<String> names = find.apply(lookup, key);
+      names.forEach(found -> records.add(new Operation.Revision(key.hex(), found)));
       // A repeat of an accepted request must be told that it is a duplicate.
-      if (fingerprint.isEmpty() && store.acceptedAs(request.id()).isEmpty()) {
+      if (names.isEmpty() && store.acceptedAs(request.id()).isEmpty()) {
         throw new BatchRefusedException(
             ErrorCode.NOT_FOUND,
             "The input '%s' %s with the key %s. Nothing was accepted."

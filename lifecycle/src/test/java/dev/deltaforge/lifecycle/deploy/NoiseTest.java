@@ -23,16 +23,19 @@ import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Noise;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.store.model.Batch;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lines that an input's function cannot tell from their kept records. */
@@ -156,6 +159,101 @@ class NoiseTest {
     assertThat(site.send(line("plain", SECOND) + line("one", SECOND)).noise())
         .isEqualTo(isPublished ? 1 : 2);
     assertThat(site.published()).contains(row("plain", "a"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void onlyTheBytesLastSentStayInQuarantine(boolean isMarker, boolean isPublished) {
+    sendNoise(isMarker, line("one", SECOND) + line("two", SECOND));
+    site.quarantine("one");
+    site.quarantine("two");
+    if (isPublished) {
+      assertThat(site.published()).isEmpty();
+    }
+
+    site.send(line("one", FIRST));
+    site.send(changes().with(Noise.KEPT), line("two", SECOND));
+
+    assertThat(site.published()).containsExactly(row("one", "a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRollbackRestoresWhatWasLastSentUnlessASnapshotFollows(boolean hasSnapshot) {
+    sendNoise(true, line("one", SECOND));
+    site.published();
+    long noisy = site.store.head().number();
+    site.send(line("one", html("b", "x")));
+    site.published();
+    site.store.rollBack("back", noisy, true);
+    if (hasSnapshot) {
+      site.send(changes().withKind(Submission.Kind.CONFIRMED_RESET), line("one", FIRST));
+    }
+    assertThat(site.published()).contains(row("one", "a"));
+
+    site.quarantine("one");
+    site.send(line("one", hasSnapshot ? FIRST : SECOND));
+
+    assertThat(site.published()).doesNotContain(row("one", "a"));
+  }
+
+  @Test
+  void releasingAllFreesARecordThatAPendingRepeatReplaces() {
+    sendNoise(true, line("one", SECOND));
+    site.quarantine("one");
+    site.published();
+    site.send(line("one", SECOND));
+
+    site.releaseAll();
+
+    assertThat(site.published()).contains(row("one", "a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aQuarantineAppliesThoughARepeatGotAheadOfIt(boolean isMarker) {
+    Submission slow = changes().with(isMarker ? Noise.KEPT : changes().noise());
+    var repeat = site.stage(slow, line("one", SECOND));
+    sendNoise(isMarker, line("one", SECOND));
+    site.quarantine("one");
+    long last = site.store.accepted();
+    var asResolved = site.store.batches(last - 1, last).get(0).operation();
+    site.release("one");
+
+    site.ingest.accept(slow, List.of(repeat));
+    site.published();
+    try (var upload = site.store.upload()) {
+      upload.accept(Batch.of("late", "pages", "late", Instant.now(), asResolved));
+    }
+
+    assertThat(site.published()).containsExactly(row("two", "a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRevisitDoesNotConfirmAPageThatAJsonLineReplaced(boolean isMarker) {
+    sendNoise(isMarker, line("one", SECOND));
+
+    assertThat(site.send(fetch("revisit", "one", FIRST, 9)).refetch().count()).isOne();
+    site.send(fetch("response", "one", html("late", "x"), 5));
+    assertThat(site.published()).contains(row("one", "late"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJsonLineKeepsTheValidatorsOfJustTheFetchThatItRepeats(boolean isMarker) {
+    sendNoise(isMarker, fetch("response", "one", SECOND, 2) + fetch("response", "two", SECOND, 2));
+    site.published();
+    site.send(changes().with(Noise.KEPT), line("one", SECOND) + line("two", FIRST));
+
+    assertThat(site.send(fetch("revisit", "one", SECOND, 9)).refetch().count()).isZero();
+    assertThat(site.send(fetch("revisit", "two", SECOND, 9)).refetch().count()).isOne();
+  }
+
+  /** Sends noisy lines, as if a cache knew their kept records or did not. */
+  private void sendNoise(boolean asMarkers, String lines) {
+    Submitted answer = site.send(asMarkers ? changes() : changes().with(Noise.KEPT), lines);
+    assertThat(answer.noise() > 0).isEqualTo(asMarkers);
   }
 
   @Test

@@ -138,6 +138,14 @@ final class NoisyStore implements AutoCloseable {
     site.quarantines().quarantine(QuarantineRequest.of("pages", List.of("http://" + host + "/")));
   }
 
+  void release(String host) {
+    site.quarantines().release(QuarantineRequest.of("pages", List.of("http://" + host + "/")));
+  }
+
+  void releaseAll() {
+    site.quarantines().releaseAll(QuarantineRequest.of("pages", List.of()));
+  }
+
   /** Publishes all pending batches with the live job, and returns its table. */
   List<String> published(Mode mode) {
     do {

@@ -2,6 +2,7 @@ package dev.deltaforge.lifecycle.deploy;
 
 import static dev.deltaforge.lifecycle.deploy.NoisyStore.changes;
 import static dev.deltaforge.lifecycle.deploy.NoisyStore.fetch;
+import static dev.deltaforge.lifecycle.deploy.NoisyStore.line;
 import static dev.deltaforge.lifecycle.deploy.NoisyStore.row;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,11 +29,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Noisy fetches with rivals, revisits, quarantines, snapshots, rollbacks and cutovers, against a
- * model that keeps every fetch and knows no marker. {@code -Dseeds=N} tries more.
+ * Noisy fetches in archives and JSON, with rivals, revisits, quarantines, snapshots, rollbacks and
+ * cutovers, against a model that keeps every fetch and knows no marker. {@code -Dseeds=N} tries
+ * more.
  */
 class RandomNoiseTest {
   private static final List<String> HOSTS = List.of("one", "two", "three");
+  private static final List<String> TOKENS = List.of("x|1", "x|2", "y|1");
 
   @TempDir Path folder;
   private NoisyStore site;
@@ -48,26 +51,47 @@ class RandomNoiseTest {
   private final Map<Long, Map<String, Fetch>> byInputVersion = new HashMap<>();
   private final List<Slow> slow = new ArrayList<>();
 
-  /** Every fetch has other bytes. The function with one field sees only its text. */
+  /**
+   * The function with one field sees only a fetch's text, and the other also its token's letter.
+   * The same bytes often come again.
+   *
+   * @param dated the date of its key, which a line of JSON leaves as it was
+   * @param archived the page of the last archive's record, while its key has those validators
+   */
   private record Fetch(
-      String host, String text, String token, int second, int dated, int era, boolean isAside) {
+      String host,
+      String text,
+      String token,
+      int dated,
+      int era,
+      String archived,
+      boolean isAside) {
     String html() {
-      return NoisyStore.html(text, token) + second;
+      return NoisyStore.html(text, token);
     }
 
     String warc() {
-      return fetch("response", host, html(), second);
+      return fetch("response", host, html(), dated);
     }
 
     Fetch with(int date, boolean aside) {
-      return new Fetch(host, text, token, second, date, era, aside);
+      return new Fetch(host, text, token, date, era, archived, aside);
+    }
+
+    Fetch after(Fetch kept) {
+      return dated < kept.dated ? kept : with(dated, kept.isAside && html().equals(kept.html()));
+    }
+
+    /** Once the function has changed, every line replaces the validators. */
+    Fetch asJsonAfter(Fetch kept) {
+      return new Fetch(host, text, token, kept.dated, era, era == 0 ? kept.archived : null, false);
     }
   }
 
   private record Slow(Submission batch, Ingest.StagedBatch file, Fetch fetch) {}
 
   static LongStream seeds() {
-    return LongStream.range(0, Integer.getInteger("seeds", 4));
+    return LongStream.range(0, Integer.getInteger("seeds", 8));
   }
 
   @ParameterizedTest
@@ -91,8 +115,14 @@ class RandomNoiseTest {
   }
 
   private void step(String host) {
-    int choice = random.nextInt(40);
-    if (choice < 10) {
+    int choice = random.nextInt(52);
+    if (choice == 51) {
+      site.releaseAll();
+      pages.replaceAll((any, page) -> page.with(page.dated, false));
+    } else if (choice == 50 && pages.get(host).isAside) {
+      site.release(host);
+      pages.computeIfPresent(host, (same, page) -> page.with(page.dated, false));
+    } else if (choice < 10 || choice >= 42) {
       send(next(host));
     } else if (choice < 16) {
       Submission batch = changes();
@@ -102,7 +132,7 @@ class RandomNoiseTest {
       accept(slow.remove(random.nextInt(slow.size())));
     } else if (choice < 26) {
       revisit(pages.get(host));
-    } else if (choice < 29) {
+    } else if (choice < 29 || choice >= 40) {
       site.quarantine(host);
       pages.computeIfPresent(host, (same, page) -> page.with(page.dated, true));
     } else if (choice < 31) {
@@ -124,22 +154,17 @@ class RandomNoiseTest {
   }
 
   private Fetch next(String host) {
-    second++;
-    return new Fetch(
-        host,
-        random.nextInt(5) == 0 ? "b" : "a",
-        random.nextInt(3) == 0 ? "x" : "y",
-        second,
-        second,
-        era,
-        false);
+    String text = random.nextInt(8) == 0 ? "b" : "a";
+    String token = TOKENS.get(random.nextInt(TOKENS.size()));
+    return new Fetch(host, text, token, ++second, era, NoisyStore.html(text, token), false);
   }
 
+  /** Some batches stay whole, as they do if a cache is cold. */
   private void send(Fetch fetch) {
-    noise +=
-        site.send(random.nextInt(8) == 0 ? changes().with(Noise.KEPT) : changes(), fetch.warc())
-            .noise();
-    take(fetch);
+    Submission batch = random.nextInt(4) == 0 ? changes().with(Noise.KEPT) : changes();
+    boolean isJson = pages.containsKey(fetch.host) && random.nextBoolean();
+    noise += site.send(batch, isJson ? line(fetch.host, fetch.html()) : fetch.warc()).noise();
+    take(isJson ? fetch.asJsonAfter(pages.get(fetch.host)) : fetch);
   }
 
   private void accept(Slow upload) {
@@ -149,18 +174,21 @@ class RandomNoiseTest {
     } catch (SendAgainException e) {
       assertThat(e)
           .hasMessageFindingMatch(
-              upload.fetch.era < era ? "changed the function|expired" : "expired");
+              (upload.fetch.era < era ? "changed the function|" : "")
+                  + "expired|exact batch may have");
     }
   }
 
   private void take(Fetch fetch) {
-    pages.merge(fetch.host, fetch, (kept, sent) -> sent.dated < kept.dated ? kept : sent);
+    pages.merge(fetch.host, fetch, (kept, sent) -> sent.after(kept));
   }
 
   private void revisit(Fetch page) {
-    Submitted answer = site.send(fetch("revisit", page.host, page.html(), ++second));
-    assertThat(answer.refetch().count()).isEqualTo(page.era == era ? 0 : 1);
-    if (page.era == era) {
+    String named = page.archived == null || random.nextInt(4) == 0 ? page.html() : page.archived;
+    boolean matches = page.era == era && named.equals(page.archived) && named.equals(page.html());
+    Submitted answer = site.send(fetch("revisit", page.host, named, ++second));
+    assertThat(answer.refetch().count()).isEqualTo(matches ? 0 : 1);
+    if (matches) {
       pages.put(page.host, page.with(second, page.isAside));
     }
   }
@@ -185,11 +213,15 @@ class RandomNoiseTest {
     for (int i = 0; i < live.size(); i++) {
       Fetch page = live.get(i);
       // Only a page from before the change may show the token of an earlier fetch.
-      Stream<String> tokens = page.era == era ? Stream.of(page.token) : Stream.of("x", "y");
+      Stream<String> tokens = page.era == era ? Stream.of(page.token) : TOKENS.stream();
       assertThat(table.get(i))
           .isIn(
               tokens
-                  .map(token -> row(page.host, fields == 1 ? page.text : page.text + "|" + token))
+                  .map(
+                      token ->
+                          row(
+                              page.host,
+                              fields == 1 ? page.text : page.text + "|" + token.charAt(0)))
                   .toList());
     }
     assertThat(NoiseReport.of(site.store.head()).inputs().get("pages").unfetched())

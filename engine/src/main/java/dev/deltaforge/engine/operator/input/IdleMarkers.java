@@ -33,16 +33,14 @@ final class IdleMarkers extends Cursor {
 
   /**
    * Returns the basis of an input's current markers, or {@link #NO_BASIS}. None is current if a
-   * line may do more than set its record, as it does beside a snapshot, a quarantine or an order
-   * value.
+   * line may do more than set its record, as it does beside a snapshot, a quarantine, an order
+   * value or noise.
    */
   static long currentBasis(String input, PendingInput pending, Coordinator.Context run) {
     NavigableSet<Long> bases = Part.basesOf(pending.parts().get(input));
-    boolean mayEndQuarantine =
-        Part.noiseIn(pending.parts().get(input)) > 0
-            && run.base().digest(SetNames.quarantined(input)).rows() > 0;
     if (bases.isEmpty()
-        || mayEndQuarantine
+        || Part.noiseIn(pending.parts().get(input)) > 0
+        || run.base().digest(SetNames.order(input)).rows() > 0
         || pending.share().isPresent()
         || !pending.operations().get(input).hasOnlyPlainLines()) {
       return NO_BASIS;

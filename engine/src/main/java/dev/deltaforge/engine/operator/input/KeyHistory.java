@@ -8,7 +8,7 @@ import dev.deltaforge.zset.Partitions;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HexFormat;
-import java.util.Objects;
+import java.util.List;
 
 /**
  * Replays the pending log for one key, which at any moment has no record, a live one, or a
@@ -16,10 +16,10 @@ import java.util.Objects;
  * batches are grouped into runs:
  *
  * <ul>
- *   <li>A quarantine or a release applies only if the key has the fingerprint that it names.
- *   <li>An upsert with the fingerprint that the key has changes nothing, so a record that is sent
- *       again stays quarantined. Any other upsert is live, and replaces whatever was there. So is a
- *       noise marker, which has that fingerprint but stands for another record.
+ *   <li>A quarantine or a release applies only if it names the key's record or its last line, which
+ *       differ after noise. An empty fingerprint names any record.
+ *   <li>An upsert replaces whatever was there, and is live unless it repeats the key's last line.
+ *       So a record that is sent again stays quarantined.
  *   <li>A delete, or a snapshot that does not mention the key, removes the record in either state.
  * </ul>
  */
@@ -28,11 +28,16 @@ public final class KeyHistory {
 
   private final Deque<PendingOperations.Event> events;
   private String fingerprint;
+
+  /** The first half of the fingerprint of the key's last line, as that was sent. */
+  private long sent;
+
   private QuarantineNote note;
   private int lastPart = -1;
 
-  /** Starts with no record. The key is in hexadecimal. */
-  public KeyHistory(PendingOperations operations, String key) {
+  /** Starts with no record. The key is in hexadecimal, and its order gives {@code sent}. */
+  public KeyHistory(PendingOperations operations, String key, long sent) {
+    this.sent = sent;
     events = new ArrayDeque<>(operations.eventsOf(key));
   }
 
@@ -58,11 +63,10 @@ public final class KeyHistory {
   }
 
   /** Takes the key's next line: an upsert with this fingerprint, or a delete if that is null. */
-  public void line(int part, String upserted, boolean isNoise) {
+  public void line(int part, String upserted, long asSent) {
     advanceTo(part);
     lastPart = part;
-    become(upserted);
-    note = isNoise ? null : note;
+    become(upserted, asSent);
   }
 
   /** Applies what follows the key's last line. */
@@ -75,6 +79,15 @@ public final class KeyHistory {
     return fingerprint;
   }
 
+  /** Returns what names the key's record also after a repeat of its last line, if it has one. */
+  public List<String> names() {
+    return fingerprint == null
+        ? List.of()
+        : fingerprint.startsWith(HEX.toHexDigits(sent))
+            ? List.of(fingerprint)
+            : List.of(fingerprint, HEX.toHexDigits(sent));
+  }
+
   /** Returns why the record is quarantined, or null if it is not. */
   public QuarantineNote note() {
     return note;
@@ -84,19 +97,22 @@ public final class KeyHistory {
     while (!events.isEmpty() && events.peek().partsBefore() <= part) {
       PendingOperations.Event event = events.poll();
       if (event instanceof PendingOperations.Snapshot snapshot && lastPart < snapshot.firstPart()) {
-        become(null);
-      } else if (event instanceof PendingOperations.Mark mark
-          && mark.fingerprint().equals(fingerprint)) {
+        become(null, 0);
+      } else if (event instanceof PendingOperations.Mark mark && isNamedBy(mark.fingerprint())) {
         boolean repeatsQuarantine = note != null && mark.note() != null;
         note = repeatsQuarantine ? note : mark.note();
       }
     }
   }
 
-  private void become(String next) {
-    if (!Objects.equals(next, fingerprint)) {
-      fingerprint = next;
-      note = null;
-    }
+  private boolean isNamedBy(String name) {
+    return fingerprint != null
+        && (name.isEmpty() || name.equals(fingerprint) || name.startsWith(HEX.toHexDigits(sent)));
+  }
+
+  private void become(String next, long asSent) {
+    note = next != null && asSent == sent ? note : null;
+    fingerprint = next;
+    sent = asSent;
   }
 }

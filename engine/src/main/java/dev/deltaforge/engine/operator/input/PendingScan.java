@@ -38,8 +38,7 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
   // The last of those bytes.
   private static final int WHOLE = 0;
   private static final int MARKER = 1;
-  private static final int NOISE_BIT = 2;
-  private static final int CURRENT_BIT = 4;
+  private static final int CURRENT_BIT = 2;
 
   /** Returns the part of a sent line, which is given without its key. */
   static int partOf(RowWriter line) {
@@ -69,11 +68,6 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
   /** Returns whether a sent line is what {@link IdleMarkers} calls a current marker. */
   static boolean isCurrentMarker(Cursor line, int keyEnd) {
     return line.length() > keyEnd && (line.row()[keyEnd + PLACE - 1] & CURRENT_BIT) != 0;
-  }
-
-  /** Returns whether a sent line, which is given without its key, is a noise marker. */
-  static boolean isNoise(RowWriter line) {
-    return (line.bytes()[PLACE - 1] & NOISE_BIT) != 0;
   }
 
   @Override
@@ -156,8 +150,7 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
       out.writeFixed(ordinal, ORDINAL);
       out.writeBytes(line.row(), Partitions.PREFIX, keyStart);
       out.writeFixed(here, Partitions.PREFIX);
-      int noise = PartLayout.isNoise(line) ? NOISE_BIT : 0;
-      out.writeByte(PartLayout.isMarker(line) ? marker | noise : WHOLE);
+      out.writeByte(PartLayout.isMarker(line) ? marker : WHOLE);
       out.writeBytes(line.row(), in.position(), line.length());
       context.send(detector, out, 1);
     }

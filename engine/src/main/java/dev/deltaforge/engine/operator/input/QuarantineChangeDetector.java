@@ -84,7 +84,8 @@ final class QuarantineChangeDetector {
 
   private KeyHistory replay(String key, GroupCursor lines, Cursor live, Cursor quarantinedRow) {
     int keyEnd = lines.key().length();
-    KeyHistory history = new KeyHistory(operations, key);
+    winners.start(lines, quarantinedRow != null ? quarantinedRow : live);
+    KeyHistory history = new KeyHistory(operations, key, winners.sent());
     if (quarantinedRow != null) {
       history.startQuarantined(quarantinedRow, keyEnd);
     } else if (live != null) {
@@ -92,7 +93,6 @@ final class QuarantineChangeDetector {
     }
     boolean expectsRollbacksDelete = live != null && quarantinedRow != null;
     lastLine.truncate(0);
-    winners.start(lines, quarantinedRow != null ? quarantinedRow : live);
     while (lines.next()) {
       // A bare key is not a line: it only makes the detector visit a key that a mark names.
       if (lines.length() == keyEnd) {
@@ -107,7 +107,7 @@ final class QuarantineChangeDetector {
             PendingScan.isUpsert(lastLine)
                 ? KeyHistory.fingerprintAt(lastLine.bytes(), PendingScan.PLACE)
                 : null,
-            PendingScan.isNoise(lastLine));
+            winners.sent());
       }
     }
     winners.finish(lines.key());

@@ -2,7 +2,6 @@ package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.KeyOrder;
-import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.input.DeclaredOrder;
 import dev.deltaforge.engine.input.OrderSweep;
@@ -17,14 +16,15 @@ import java.util.Arrays;
 
 /**
  * Tells the {@link ChangeDetector} which of a key's pending lines win, by {@link DeclaredOrder},
- * and sends the key's new stamp to the {@link OrderWriter}. The saved stamp is looked up only once
- * a line needs it, unless the run is an {@link OrderSweep}. Each task has its own.
+ * and sends the key's new stamp to the {@link OrderWriter}. The saved stamp is looked up, unless
+ * the run is an {@link OrderSweep}. Each task has its own.
  */
 final class WinningLines {
   private final ChangeDetector detector;
   private final OperatorContext context;
 
   private final boolean sweeps;
+  private final boolean anyStamps;
   private final ZSetCursor stamps;
   private final KeyOrder order = new KeyOrder();
   private final RowWriter change = new RowWriter();
@@ -34,13 +34,13 @@ final class WinningLines {
   /** In a sweep, stands on the first saved stamp whose key has not been started. Otherwise null. */
   private GroupCursor unvisited;
 
-  /** Null until it is needed. */
   private Stamp saved;
 
   WinningLines(ChangeDetector detector, OperatorContext context) {
     this.detector = detector;
     this.context = context;
     sweeps = InputConfig.of(context).sweeps();
+    anyStamps = context.shardInput().saved().containsKey(SetNames.order(detector.input()));
     stamps = context.saved(SetNames.order(detector.input()));
     declared = new DeclaredOrder(InputConfig.of(context).order(), context.reader(), context::saved);
     if (sweeps) {
@@ -61,6 +61,8 @@ final class WinningLines {
     if (compareUnvisitedTo(routed) == 0) {
       restore(unvisited, routed.length());
       nextStamp();
+    } else if (!sweeps && anyStamps && lines.in(stamps).next()) {
+      restore(stamps, routed.length());
     }
   }
 
@@ -81,11 +83,11 @@ final class WinningLines {
   private void begin(RowWriter routed, Cursor record) {
     order.start(record, null, routed.length());
     key = declared.start(routed, order);
-    saved = sweeps ? Stamp.NONE : null;
+    saved = Stamp.NONE;
   }
 
   private void restore(Cursor row, int keyEnd) {
-    saved = row == null ? Stamp.NONE : Stamp.read(row.row(), keyEnd, row.length());
+    saved = Stamp.read(row.row(), keyEnd, row.length());
     order.restore(saved);
   }
 
@@ -109,23 +111,22 @@ final class WinningLines {
 
   /** Takes the line that the group stands on, and returns whether it is now its key's. */
   boolean wins(GroupCursor line) {
-    int keyEnd = line.key().length();
-    int placeEnd = keyEnd + PendingScan.PLACE;
-    if (saved == null
-        && (PartLayout.isStamped(placeEnd, line.length())
-            || declared.appliesTo(PendingScan.partOf(line)))) {
-      restore(line.in(stamps).next() ? stamps : null, keyEnd);
-    }
+    int placeEnd = line.key().length() + PendingScan.PLACE;
     return key.wins(
         PendingScan.partOf(line), PendingScan.lineOf(line), line.row(), placeEnd, line.length());
+  }
+
+  /** Returns the key's {@link KeyOrder#ownValidator}. */
+  long sent() {
+    return order.ownValidator();
   }
 
   /** Ends the key, after its last line. */
   void finish(RowWriter routedKey) {
     key.finish();
-    if (saved != null && !saved.equals(order.stamp())) {
-      context.send(
-          detector.order(), OrderWriter.replacement(routedKey, saved, order.stamp(), change), 1);
+    Stamp now = order.stamp();
+    if (!saved.equals(now)) {
+      context.send(detector.order(), OrderWriter.replacement(routedKey, saved, now, change), 1);
     }
   }
 }

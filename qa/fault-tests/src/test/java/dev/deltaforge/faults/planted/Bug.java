@@ -74,7 +74,7 @@ enum Bug {
   ROLLBACK_MISCOUNTS(
       "storage/store", "BatchHistory", "new BatchList(last - after,", "new BatchList(last,"),
   FINGERPRINT_IGNORED(
-      "engine", "KeyHistory", "mark.fingerprint().equals(fingerprint)", "fingerprint != null"),
+      "engine", "KeyHistory", "isNamedBy(mark.fingerprint())", "fingerprint != null"),
   CANCELLATION_IGNORED(
       "engine",
       "Cancellations",

@@ -26,7 +26,8 @@ public sealed interface Operation extends Serializable {
    * One revision of one record.
    *
    * @param key the record's encoded key, in hexadecimal
-   * @param fingerprint the fingerprint of its body, in hexadecimal
+   * @param fingerprint the fingerprint of its body, in hexadecimal. It is empty for any revision,
+   *     and only the first half for a line that was taken for noise
    */
   record Revision(String key, String fingerprint) implements Serializable {}
 
