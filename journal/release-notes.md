@@ -1,6 +1,113 @@
-# The long notes of releases 0.2.0 to 0.3.1
+# The long notes of releases 0.2.0 to 0.4.0
 
 The changelog keeps only the steps that still apply. These notes are as they were released, with every fix, and with flags that have since gone.
+
+## 0.4.0 (2027-01-10)
+
+### Upgrading from 0.3.1
+
+- A run stops if a saved record's accessor gives another value than its field holds, such as a default for null. Move that code to the constructor or a static method.
+- Without Spark, `serve` and `run` start a second JVM with the same options. If you set `-Xms`, or an `-Xmx` close to a container's limit, leave room for the server beside it. You may delete a store's folder `crash-notes`.
+- `ingest` ends after a check that never returns, or if it runs out of memory. Run it under something that starts it again.
+- CSV with a number like `1,250`, whose mark no other number of the file settles, is refused. Mark the input's record `@DecimalMark(POINT)` or `@DecimalMark(COMMA)`.
+- CSV is refused if a title would fit the header as a record, or if rows with a trailing separator would also fit shifted. Mark the record `@TrustedCsv` to read such files as before. A row of totals that fits the header is now a record, so have producers leave it out.
+- Files and folders whose names start with `_` are now read, except known markers such as `_SUCCESS`. A folder source stops at those that it had ignored: move them away, or take or skip them as it says. Have producers start the names of unfinished files with a dot.
+- Parquet durations must be in microseconds. If a store has counts in another unit, send those records again, or write the column as integers in that unit.
+- Rows whose undeclared `_change_type` says that they are deleted or old are refused. Leave out old rows, and set the delete marker for deletes.
+- The folder `tag=/` now gives an optional text the value `""`. Use `tag=__HIVE_DEFAULT_PARTITION__/` for no value.
+- Once an input has a batch, `deploy` refuses to add, change or remove its `orderedBy`, to turn a `float` into a `double`, and to bring back a dropped field's name. Use a new field, or migrate to a new input. What earlier releases have deployed stays. Let a deployment that changes an order go live before you upgrade; if it was cancelled, deploy the live job again.
+- A takeover over HTTP needs `call=`, any new text that only its retries share. The Java client has sent it since 0.3.1.
+- `verify` takes no slices, and writes nothing. If it fills the scratch disk, use `verify STORE --scratch DIR`.
+- `shrinksAtMost` compares with the last 24 hours that had a version. With one run a day those are 24 days, so raise the share if such a table shrinks steadily.
+- The test kit refuses a deployable job object that may hold a fake. Pass `JobSetup.NONE.unguarded()` to run that very object.
+- A rollback that would bring back a damaged record is refused, and sending the record again no longer helps. Restore the file, or choose another version.
+- Each Kafka source stops until you remove it and add it again with `--option format=records` or `--option format=debezium`, which keeps its position. Drop `format=json`, `flattened`, `deferrable`, `replace.null.with.default` and `decimal.handling.mode`. Its user needs the right to describe the topic's configuration.
+- For Debezium, first give the connector and the table [all the required settings](../docs/guides/kafka.md#debezium), and add `--option settings=confirmed`. If a table was truncated without `skipped.operations=none`, submit a snapshot of the table.
+- If Debezium's timestamps have no zone, add `--option time.zone=UTC` to read them as before. If its times fill numeric fields, add `--option time.unit=millis`, `micros` or `nanos`, as the stored records have them. A binary column no longer fills a `String` with Base64, so declare a `byte[]`.
+- Give the source of a compacted topic `--option delete.retention.ms=N`, the least value that the topic's setting ever has. If 0.3.0 was the last to read a compacted topic or one of Debezium's, use `source sync --reload`.
+- A job whose costly map has no label no longer runs. Add a label, and deploy with `--keep-answers NAME`. If several such maps share a name, label them under 0.3.1 first.
+- A repeat of a batch that an earlier release accepted is read by today's rules. If that gives other records, it is refused with the word that the first batch stands: do not send it under another id.
+- To keep Spark's event log, set `spark.deltaforge.eventLog=true`. A cluster's `spark.eventLog.enabled` and `spark.decommission.enabled` no longer apply, nor on YARN its `spark.executor.maxNumFailures`.
+- A plain copy of a store in a bucket, as by `aws s3 sync` or replication, is now refused, because its original's clean-up could delete its files. Run `deltaforge backup COPY NEW`, and use NEW. A copy that has already published a version is not affected.
+- New stores, backups and restored stores have the mode 700. If other users write to the inbox or read the folder, pass `--group` to `init` or `backup`, or give the empty folder the mode 770. Existing stores keep their mode: close them with `chmod 700`.
+- Outside Linux, admin requests need a token. Set `DELTAFORGE_ADMIN_TOKEN` for the server and `DELTAFORGE_TOKEN` for its clients.
+- `submit --snapshot --confirm` no longer forgets order values and deletes, nor undoes newer records. Where you want that, add `--reset-order`: `reset_order` over HTTP and in Python, and `Kind.CONFIRMED_RESET` in Java.
+- `serve --standby` is gone: remove it from your commands and from `serve_options`. `/v1/activity` no longer lists `standby`. With our launcher, open port 9018 among the workers and from the servers.
+- On your own Spark, each executor listens on one more port, which the servers and the other executors must reach. `spark.deltaforge.workers.port` fixes it. `spark.deltaforge.shuffle.driverBytes` is gone.
+- `restore` no longer replays, so `--batches`, `--skip`, `--skip-lost-ids` and its `--record-budget` are gone. If the old store has lost files that the backup lacks, add `--salvage DIR`, and send again what it lists. Before you upgrade, finish any restore that is under way, and `run` the restored store once.
+- Pause the producers for `backup --partitions`, since that copy cannot catch up. Nor can a restored store that has published a version, or was opened with `--no-catch-up`: restore to another place.
+- New stores and backups on S3 keep their files under `input/NAME/…`, and likewise in their other folders. Copy the object `file-prefix` with them.
+- After `restore --take-over`, the old store's servers answer 410 for their status and latest version, and its sources and sinks stop. Point readers, and stores that follow its tables, at the new store.
+- PostgreSQL now refuses other writers of a sink's tables, which are loaded once more. Move your own columns to another table, or the sink stops.
+- An instant finer than a microsecond stops PostgreSQL's sink. Call `truncatedTo(MICROS)`, or add the sink again with `--option instants=cut`.
+- `iceberg:s3://…` is refused. Remove that sink, and add one through a REST catalog, which loads the tables again.
+- PostgreSQL's sink no longer rewrites a table. When a field changes its type, drop the table or run the statement that the failure gives. A new column comes last. Detach tables that inherit from the sink's.
+- **`source sync` has fewer flags.** Replace `--replay-remaining` and `--reload-remaining` by `--replay` or `--reload` with `--confirm missing`, and `--replay-changed` and `--skip-changed` by `--replay` or `--skip` with `--confirm changed`. HTTP has `confirm=…`, and Java has `SyncRequest`.
+- **A folder's replay or reload needs each file under its old name, with its old bytes.** Move archived files back first, and name each corrected or emptied file with `--corrected`.
+- **A replay or reload needs `--confirm overwrite` if the input has another writer,** and so does a table source whose input gains a field (`source sync --replay --confirm overwrite`). Sources of one input no longer replay in turns.
+- **Let a replay or reload finish before you upgrade.** Otherwise that source stops until `source sync --reload`. To take again files or messages that 0.3.0 may have skipped needs `--confirm overwrite`.
+- **A folder source stops if it might not see a local file's writer,** as on NFS, outside Linux or for another user's file. It used to wait a minute. Have writers rename finished files, and add the source again with `--option renamed=true`.
+- The results of `tryFlatMap` need a supported type, with the JDK's plain or immutable collections. Before upgrading, change a job that emits others: return all results from `tryMap`, and divide them by `flatMap`. A row that takes over 4,096 paths through a job must be immutable or copyable too.
+- A batch with a revisit or a 304 that cannot be compared with its kept page is now refused. Give `--skip-revisits`, or a source `skip_revisits=true`, and fetch the listed URLs again.
+- A `cluster.toml` with over 20 DataNodes needs `[zones]`. Give every host its rack or zone, or put all hosts in one.
+- `node` refuses a cluster on HDFS with only three workers, which stopped whenever one was away. Add a fourth before you upgrade.
+
+### Added
+
+- Any job can include the parsed pages and links of `webindex`, and `new DIR --from webindex` starts one. The built-in job `linkgraph` follows redirects and canonical links, clusters near-duplicates and ranks domains.
+- `source add --from iceberg:LOCATION#NAMESPACE.TABLE` or `--from delta:PATH` keeps an input equal to an Iceberg or Delta table.
+- `Keyed.iterate` runs a loop over a graph, for a number of rounds or until no value changes.
+- `Input.readAs` declares what a job sees of each record. A refetch that differs only in what that function ignores is [not stored](../docs/guides/noise.md). `webindex` does this with `--param noise=ignore`. `submit --exact` stores such lines anyway, and `deploy --reread` consents to another function.
+- Any workers can be drained and retired together, by `hosts.retired` or `cluster up --retire`. `cluster balance` gives new workers their share of the data, and `node --spot` adds a worker that may go at any time.
+- `repair` fetches lost files from a backup while the store is in use, and names the records that must be sent again.
+- Patch releases of this one can be rolled out zone by zone. A process of a release that does not fit is refused by name.
+- `log` shows each change of a row, with its batches and their files. `deploy --hold --wait` and `changes --to candidate` preview a job, and `status --check` fails when an operator is needed.
+- `Rows.saved(name)` keeps a step's rows, so that a deployment fills later steps from them, and runs no earlier map.
+- `init` and `deploy --sql FILE` make a job of `CREATE TABLE` and `CREATE MATERIALIZED VIEW`. With `--pipeline` too, views read that Java job's tables.
+- `Pipeline.oneRow` gives a row that every version has, and `Pipeline.table` reads a published table again.
+- A field of type `Utf8` is sent and saved as a `String` is, but gives a function its bytes, which spares decoding a large text.
+- `Input.fetches` takes each fetch of a web archive, with its status, media type, chosen headers and body.
+
+### Changed
+
+- State that is only out of reach is waited for, and a full run for it is abandoned if the file returns. Readers get 503 meanwhile.
+- The launcher sizes HDFS and Spark's master from the description, and its NameNodes use G1. A new store gets 40 partitions for each core.
+- Clean-up on S3 paces its deletes, and every 503 counts as throttling.
+- Small runs go to pairs of workers in different zones, which cache each other's shards. With our launcher they outlive leaders, and Spark's executors exist only during large work.
+- A small run chooses its threads by what the last one cost, so jobs with many joins or a slow function publish sooner. A day's changes to `webindex` take about a tenth less CPU time.
+- The Python client encodes plain records twice as fast, and `demo` times its second refresh, which is as warm as the rerun beside it.
+- Rows print a `float` or `double` with its shortest digits, alike on every Java. A sink loads a table again, once, if its key holds such a number.
+- On HDFS, reads and writes keep away from a DataNode with a slow disk or link, and small ones are hedged five times sooner. The Java client sends an upload elsewhere if one ingest process holds it up.
+- With three or more servers, a frozen leader is replaced after about 2 s. One slow run no longer delays the next.
+- A lost zone holds up writes for about 3 s, and an active NameNode that hears no DataNode gives way to the other.
+- Both clients send the small files of a batch in one request, in Python by `submit_files`. `webindex` parses pages as UTF-8, and an idle server wakes less often.
+- `generate` has the load `realistic`, and `noisy/4` makes a day of 4 ticks.
+
+### Fixed
+
+- `backup` also checks the tables of older versions.
+- A frozen clean-up no longer deletes files of a store that was restored to its place on S3, or on a local disk outside Linux.
+- A record that loops, fills the heap or kills its process is named and quarantined on every Java, and readers go on. Without Spark, `serve` and `run` now run the job's code in [a child process](../docs/internals/workers.md).
+- A web archive no longer deletes a page for a firewall's marked challenge, a rate limit, a redirect to the same URL, or a browser's request for an image.
+- A page that names no encoding is read in the one that the crawler noted in `WARC-Identified-Payload-Type`.
+- A crash just after a commit no longer loses URLs that a racing batch added to the list to fetch again.
+- `run --mode full` erases removed parts of records, unused saved answers and the notes of failed runs, which used to reach later backups.
+- `init` and `deploy` refuse a jar or `--file` that is still being written.
+- CSV may have quotes in a column's name, and `""` for a key. MySQL's escapes in quoted cells are refused, and no longer kept as text.
+- The Java client no longer searches all processes for the writers of a closed file. It now depends on JNA.
+- A sliced build under `--on-poison quarantine` goes on past poison records, instead of mapping its input again.
+- An incremental run whose single part outgrows the scratch disk turns into a sliced full run, instead of failing for good.
+- A refusal of a time that is over a day ahead is not kept, so a server with a slow clock cannot spend a batch's id.
+- The first read of a compacted Kafka topic asks before it takes values that may have outlived their tombstones in another partition.
+- Damaged order values no longer need a backup. The error names the input, and a snapshot with `--reset-order` replaces them.
+- When a patch of Java changes the rules for time zones, a job that uses them is rebuilt, and workers with other rules are refused. The first run after this upgrade is a full one.
+- `webindex` gives Java 17's tables on Java 21 and 25.
+- A version that only `--keep-for` keeps costs only its changes. Under `--every now`, each 65th kept a copy of the state.
+- A source's replay or reload is one batch, so readers and sinks no longer see old values on its way. It asks before it undoes a `submit` or a `quarantine`, and does not take an overwritten file for a correction.
+- A stopped source publishes no empty versions, and the console and the example alerts show it.
+- A field that is deployed before an upgraded table source's first read is filled in.
+- HDFS keeps each block in three of the zones that `cluster.toml` or `cluster up --zones` gives. `cluster status` names lost files, and `deltaforge_storage_lost_blocks` has an alert.
+- `node` replaces a damaged copy of `cluster.toml` in its folder.
 
 ## 0.3.1 (2027-01-09)
 
