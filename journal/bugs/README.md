@@ -730,6 +730,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [On Java 24, a value inside a JDK object mixes rows](on-java-24-a-value-inside-a-jdk-object-mixes-rows.md)
 - [One damaged file could take many full runs to mend](one-damaged-file-takes-many-full-runs-to-mend.md)
 - [One damaged file left many kept versions unreadable for good](a-damaged-derived-file-leaves-kept-versions-unreadable.md)
+- [One error within a request closed the S3 client for good](one-error-closes-the-s3-client-for-good.md)
 - [One failed listing broke `cancel` until the server restarted](a-failed-listing-breaks-cancel-for-good.md)
 - [One failed load hid the live job for the rest of a build](one-failed-load-hides-the-live-job.md)
 - [One failed open hid a stale revisit](one-failed-open-hides-a-stale-revisit.md)

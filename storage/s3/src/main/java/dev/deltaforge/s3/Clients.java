@@ -83,14 +83,14 @@ final class Clients {
 
   /** After the last write comes the wait for the reply, so writes get twice the time. */
   private static SdkHttpClient httpClient(AttributeMap defaults) {
-    return new WriteTimeouts(
+    var apache =
         Apache5HttpClient.builder()
             .maxConnections(256)
             .connectionAcquisitionTimeout(Duration.ofMinutes(1))
             .socketTimeout(SILENCE)
-            .expectContinueEnabled(false)
-            .buildWithDefaults(defaults),
-        SILENCE.multipliedBy(2));
+            .expectContinueEnabled(false);
+    return new WriteTimeouts(
+        new RenewingHttpClient(() -> apache.buildWithDefaults(defaults)), SILENCE.multipliedBy(2));
   }
 
   private static S3Client fromEnvironment() {
