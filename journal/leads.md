@@ -68,7 +68,6 @@ YARN and a real Spark installation under faults; TLS on a cluster; an upgrade on
 
 ## Tried, and left as they are
 
-- A damaged file of *quarantined* records needs a backup, or a rollback to a version without it. A snapshot cannot replace it, since that would publish records which an operator withheld.
 - A storage whose clock is ahead, such as a NameNode's, stretches a pin by as much: with a lead of 30 days, a pin of 30 minutes still held after an hour. The holder cannot tell that from its own clock being slow.
   To judge pins by the storage's clock alone would end them early when that clock jumps ahead, so we keep versions too long instead.
 - By reading only: a copy that `distcp -update` writes over its original uses version numbers again if another machine or user publishes next. Those versions have other ids, so `changes` refuses a follower of the earlier history.

@@ -26,6 +26,12 @@ histories included rollbacks, 4 of 30 seeds failed. Now every pending key is loo
 Resending 200,000 unchanged pages cost a median of 0.09 s of CPU with nothing set aside, in both of two series of seven runs. With 100 pages set aside
 the medians were 0.23 s and 0.08 s. The machine was heavily loaded, so this only bounds the cost, at under a microsecond a line.
 
+## A damaged file of quarantined records
+
+Without a backup, such a file had no way out: `release --all` must read it to name the keys. A snapshot alone must not replace it, since that would publish records which an operator withheld.
+But a release of all records is consent to just that. So after a snapshot that resets the order, `release --all` also names the empty key, which stands for every key, and a run that meets the damage drops the set.
+Only the list of withheld keys is gone. If the file comes back and a run publishes the snapshot before the release is accepted, that release frees nothing, and must be repeated.
+
 ## When the server accepts the batch
 
 The obvious order is to accept a quarantine at each failure and run again, up to a limit. But when the fault is the environment's and every

@@ -24,7 +24,7 @@ public final class LastingQuarantine {
   /** Returns whether lines precede the last snapshot, and no release follows a quarantine. */
   public static boolean needsSupersededParts(
       Store store, State state, String input, PendingOperations operations) {
-    if (operations.supersededParts() == 0) {
+    if (operations.supersededParts() == 0 || operations.replacesEverything()) {
       return false;
     }
     int snapshot = operations.snapshots().get(operations.snapshots().size() - 1).batch();

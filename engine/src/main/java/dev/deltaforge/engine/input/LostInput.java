@@ -7,6 +7,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
  * The way out of damage to an input's order values, or to the rows of its records, which share
  * their files. The records cannot give the values back, since deletes and unchanged refetches leave
  * no record. But a snapshot that resets the order replaces both, so a full run on it needs neither.
+ * No snapshot tells which records an operator has withheld, so damage to the quarantined ones also
+ * takes a release of them all.
  */
 public final class LostInput {
   private LostInput() {}
@@ -22,8 +25,7 @@ public final class LostInput {
   /** Returns the inputs that have order values or rows of records in a file. */
   public static List<String> inputsIn(String file, State state) {
     return setsIn(file, state)
-        .filter(
-            set -> SetNames.isOrder(set) || (SetNames.isInput(set) && !SetNames.isQuarantined(set)))
+        .filter(set -> SetNames.isOrder(set) || SetNames.isInput(set))
         .map(SetNames::inputOf)
         .distinct()
         .sorted()
@@ -38,13 +40,17 @@ public final class LostInput {
     var pending = PendingInput.of(batches.subList(first, batches.size())).operations();
     for (String input : inputsIn(file, state)) {
       PendingOperations operations = pending.getOrDefault(input, PendingOperations.EMPTY);
+      var lost = new HashSet<>(List.of(SetNames.order(input), SetNames.records(input)));
+      if (operations.replacesEverything()) {
+        lost.add(SetNames.quarantined(input));
+      }
       if (operations.resetsOrder()
+          && setsIn(file, state).anyMatch(lost::contains)
           && !LastingQuarantine.needsSupersededParts(store, state, input, operations)) {
         var sets = new HashMap<>(state.sets());
         var blobs = new HashMap<>(state.blobs());
-        sets.remove(SetNames.order(input));
-        sets.remove(SetNames.records(input));
-        blobs.remove(SetNames.records(input));
+        sets.keySet().removeAll(lost);
+        blobs.keySet().removeAll(lost);
         return Optional.of(new State(sets, blobs, state.notes()));
       }
     }
@@ -54,9 +60,7 @@ public final class LostInput {
   /** Adds what must be sent again, if the damage is of this kind. */
   public static DamagedFileException withWayOut(DamagedFileException damage, State state) {
     List<String> inputs = inputsIn(damage.path(), state);
-    // No snapshot tells which records an operator has withheld.
-    boolean hasQuarantine = setsIn(damage.path(), state).anyMatch(SetNames::isQuarantined);
-    return inputs.isEmpty() || hasQuarantine
+    return inputs.isEmpty()
         ? damage
         : new DamagedFileException(
             damage,
@@ -64,7 +68,7 @@ public final class LostInput {
             It holds records or order values of '%s', which cannot be computed again. Nothing was \
             published. Fetch the file with `repair --from BACKUP`. Without a backup, send each such \
             input whole, with --snapshot --confirm --reset-order, and then `release --all` if it \
-            has quarantined records."""
+            has quarantined records, which publishes them."""
                 .formatted(String.join("' and '", inputs)));
   }
 

@@ -264,10 +264,18 @@ public record PendingInput(
           : resets().mapToInt(OrderEvent::partsBefore).max().orElse(0);
     }
 
+    /** Returns whether nothing of the input's saved state matters, not even its quarantine. */
+    public boolean replacesEverything() {
+      return resetsOrder()
+          && marks.getOrDefault(Operation.Revision.ALL.key(), List.of()).stream()
+              .anyMatch(mark -> mark.batch() > snapshots.get(snapshots.size() - 1).batch());
+    }
+
     /** Returns the events that concern a key, in log order. */
     public List<Event> eventsOf(String key) {
       List<Event> events = new ArrayList<>(snapshots);
       events.addAll(marks.getOrDefault(key, List.of()));
+      events.addAll(marks.getOrDefault(Operation.Revision.ALL.key(), List.of()));
       events.sort(Comparator.comparingInt(Event::batch));
       return events;
     }

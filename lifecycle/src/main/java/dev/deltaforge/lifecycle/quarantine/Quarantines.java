@@ -1,11 +1,13 @@
 package dev.deltaforge.lifecycle.quarantine;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.input.LostInput;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.BatchRefusedException;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
@@ -138,8 +140,16 @@ public record Quarantines(Store store, JobCode job) {
     PendingRollback pending = PendingRollback.of(batches);
     State base = store.state(pending.toVersion().orElse(head.number()));
     Set<Operation.Revision> revisions = new LinkedHashSet<>();
+    var operations = PendingInput.of(pending.later()).operations().get(input.name());
+    if (operations != null && operations.resetsOrder()) {
+      revisions.add(Operation.Revision.ALL);
+    }
     try (var reader = new QuarantineReader(store, base, input)) {
       revisions.addAll(reader.revisions());
+    } catch (DamagedFileException e) {
+      if (revisions.isEmpty()) {
+        throw LostInput.withWayOut(e, base);
+      }
     }
     for (Batch batch : pending.later()) {
       if (batch.input().equals(input.name())

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A store whose order values are lost, and that has no backup. */
+/** A store whose order values or quarantined records are lost, and that has no backup. */
 class LostOrderTest {
   private static final String[] DUMP = {"{'id':1,'v':'a','at':5}", "{'id':3,'v':'c','at':7}"};
 
@@ -69,21 +70,66 @@ class LostOrderTest {
     site.submit(reset(), DUMP);
     assertThatThrownBy(site::run).hasMessageContaining("release --all");
 
-    site.quarantines().releaseAll(QuarantineRequest.of("rows", List.of()));
+    releaseAll();
     site.run();
 
     assertThat(site.table()).containsExactly("{'id':1,'v':'a'}", "{'id':3,'v':'c'}");
     assertThat(site.verify(job)).isTrue();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"INCREMENTAL", "FULL"})
+  void lostQuarantinedRecordsTakeASnapshotAndThenARelease(Mode mode) throws IOException {
+    site.quarantines().quarantine(QuarantineRequest.of("rows", List.of("1")));
+    site.run();
+    lose(SetNames.quarantined("rows"));
+    assertThatThrownBy(this::releaseAll).hasMessageContaining("--reset-order");
+    site.submit(reset(), DUMP);
+    assertThatThrownBy(() -> site.run(job, mode)).hasMessageContaining("release --all");
+
+    releaseAll();
+    site.quarantines().quarantine(QuarantineRequest.of("rows", List.of("3")));
+    site.run(job, mode);
+    site.store.clean(1);
+
+    assertThat(site.table()).containsExactly("{'id':1,'v':'a'}");
+    assertThat(site.quarantines().list(Optional.empty(), 9).records()).hasSize(1);
+    assertThat(site.verify(job)).isTrue();
+  }
+
+  @Test
+  void thatReleaseAlsoCountsIfTheFileComesBack() throws IOException {
+    site.quarantines().quarantine(QuarantineRequest.of("rows", List.of("1")));
+    site.run();
+    Segment kept =
+        site.store.state(site.store.head().number()).segments(SetNames.quarantined("rows")).get(0);
+    Path file = folder.resolve("store").resolve(kept.file());
+    byte[] backup = Files.readAllBytes(file);
+    lose(SetNames.quarantined("rows"));
+    site.submit(reset(), DUMP);
+    releaseAll();
+
+    Files.write(file, backup);
+    site.run();
+
+    assertThat(site.table()).containsExactly("{'id':1,'v':'a'}", "{'id':3,'v':'c'}");
+  }
+
+  private void releaseAll() {
+    site.quarantines().releaseAll(QuarantineRequest.of("rows", List.of()));
+  }
+
   private static Submission reset() {
     return Submission.fresh().withKind(Submission.Kind.CONFIRMED_RESET);
   }
 
-  /** Opens the store anew, so that no cache has the values. */
   private void loseOrderValues() throws IOException {
-    List<Segment> values =
-        site.store.state(site.store.head().number()).segments(SetNames.order("rows"));
+    lose(SetNames.order("rows"));
+  }
+
+  /** Opens the store anew, so that no cache has the set. */
+  private void lose(String set) throws IOException {
+    List<Segment> values = site.store.state(site.store.head().number()).segments(set);
     site.close();
     for (Segment segment : values) {
       Files.deleteIfExists(folder.resolve("store").resolve(segment.file()));

@@ -98,9 +98,8 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
     if (InputConfig.of(context).isBulk()) {
       return;
     } else if (context.shardInput().shard() == 0) {
-      operations
-          .marks()
-          .keySet()
+      operations.marks().keySet().stream()
+          .filter(marked -> !marked.isEmpty())
           .forEach(marked -> sendBare(HexFormat.of().parseHex(marked), context));
     }
     parts.forEach(

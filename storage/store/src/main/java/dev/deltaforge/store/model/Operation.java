@@ -29,7 +29,10 @@ public sealed interface Operation extends Serializable {
    * @param fingerprint the fingerprint of its body, in hexadecimal. It is empty for any revision,
    *     and only the first half for a line that was taken for noise
    */
-  record Revision(String key, String fingerprint) implements Serializable {}
+  record Revision(String key, String fingerprint) implements Serializable {
+    /** Stands for all keys, in a release that follows a pending snapshot. */
+    public static final Revision ALL = new Revision("", "");
+  }
 
   /** Quarantines records, which then count as deleted, unless they have changed since. */
   record Quarantine(List<Revision> records, String reason) implements Operation {
