@@ -245,7 +245,7 @@ class KafkaSourceIT {
     var at = library.store.sources().of("in").orElseThrow();
     try (var upload = library.store.upload()) {
       String id = SourceMove.idPrefixOf("in") + Folders.uniqueName(at.point().step() + 1);
-      upload.accept(new SourceMove("in", at, at.pausedAt(null)).alone(id));
+      upload.accept(new SourceMove("in", at, at.pausedAt(null), List.of(), null, null).alone(id));
     }
 
     assertThatThrownBy(() -> synced(Resume.RELOAD))
