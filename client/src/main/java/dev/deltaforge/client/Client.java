@@ -5,6 +5,7 @@ import static dev.deltaforge.protocol.json.Json.WIRE;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.BatchList;
 import dev.deltaforge.protocol.BatchSummary;
@@ -649,11 +650,9 @@ public final class Client implements Service {
 
   private String orOnly(Optional<String> input) {
     List<String> inputs = input.map(List::of).orElseGet(this::inputs);
-    if (inputs.size() != 1) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "The job has several inputs. Name one with --input: " + String.join(", ", inputs) + ".");
-    }
+    Usage.require(
+        inputs.size() == 1,
+        "The job has several inputs. Name one with --input: " + String.join(", ", inputs) + ".");
     return inputs.get(0);
   }
 

@@ -1,8 +1,7 @@
 package dev.deltaforge.client;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
+import dev.deltaforge.errors.Usage;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -81,27 +80,21 @@ final class Endpoint {
     this.url = url;
     this.token = token == null ? null : token.strip();
     // The JDK would refuse it too, but quote it.
-    if (this.token != null && !this.token.matches("[\\t\\x20-\\x7E\\x80-\\xFF]*")) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "The token has a character that cannot be sent, such as a line break or a byte order mark.");
-    }
+    Usage.require(
+        this.token == null || this.token.matches("[\\t\\x20-\\x7E\\x80-\\xFF]*"),
+        "The token has a character that cannot be sent, such as a line break or a byte order mark.");
   }
 
   static URI parseUrl(String url) {
     String base = url.strip().replaceAll("/+$", "");
-    if (!base.matches("https?://[\\w.:\\[\\]-]+(/[\\w.~/-]*)?")) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "'%s' is not a server's URL. Write it as http://HOST:PORT.".formatted(url));
-    }
+    Usage.require(
+        base.matches("https?://[\\w.:\\[\\]-]+(/[\\w.~/-]*)?"),
+        "'%s' is not a server's URL. Write it as http://HOST:PORT.".formatted(url));
     URI parsed = URI.create(base);
-    if (parsed.getHost() == null) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "'%s' has no valid HOST:PORT. For a name with an underscore, write its address."
-              .formatted(url));
-    }
+    Usage.require(
+        parsed.getHost() != null,
+        "'%s' has no valid HOST:PORT. For a name with an underscore, write its address."
+            .formatted(url));
     return parsed;
   }
 

@@ -3,8 +3,7 @@ package dev.deltaforge.client;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.FileState;
 import dev.deltaforge.protocol.Headers;
@@ -179,18 +178,13 @@ final class Uploads {
 
   private static BodyPublisher bodyOf(Path file) {
     // Java would send a pipe's size, which is 0, and so an empty batch.
-    if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
+    Usage.require(
+        !Files.exists(file) || Files.isRegularFile(file),
+        """
           Cannot upload %s: it is not a regular file, so it could not be sent again if a server \
           failed. Nothing was accepted. Save its bytes to a file, and submit that."""
-              .formatted(file));
-    }
-    if (!Files.isReadable(file)) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "Cannot read %s. Nothing was accepted.".formatted(file));
-    }
+            .formatted(file));
+    Usage.require(Files.isReadable(file), "Cannot read %s. Nothing was accepted.".formatted(file));
     return FileBody.of(FileState.of(file));
   }
 

@@ -10,6 +10,7 @@ import dev.deltaforge.engine.task.RunnerProvider;
 import dev.deltaforge.engine.watch.TaskSupervisor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.formats.export.Exporter;
 import dev.deltaforge.lifecycle.deploy.BundleSweep;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport;
@@ -186,11 +187,9 @@ public final class CommandService extends LocalService {
 
   @Override
   protected Exporter exporter(String out) {
-    if (hasCluster && !out.contains("://")) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "A cluster cannot write to a local folder. Export to hdfs://… or s3://…, or leave out --spark.");
-    }
+    Usage.require(
+        !hasCluster || out.contains("://"),
+        "A cluster cannot write to a local folder. Export to hdfs://… or s3://…, or leave out --spark.");
     return plainExporter();
   }
 

@@ -2,6 +2,7 @@ package dev.deltaforge.launcher;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Role;
@@ -26,10 +27,9 @@ public final class Balancing {
   }
 
   public void run() throws IOException, InterruptedException {
-    if (!cluster.topology().hasHdfs()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "This cluster's store is on S3, so there is nothing to balance.");
-    }
+    Usage.require(
+        cluster.topology().hasHdfs(),
+        "This cluster's store is on S3, so there is nothing to balance.");
     HadoopSettings.writeForDaemon(cluster, TOOL);
     // What was written while a zone was away stays in two zones until HDFS is asked. A lost block
     // of state makes this tool fail, and is no reason to stop.

@@ -2,6 +2,7 @@ package dev.deltaforge.launcher;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Description;
@@ -26,11 +27,9 @@ public final class Descriptions {
   /** Describes a new cluster in {@code folder}, and returns the file. */
   public static Path create(Path folder, Description description) throws IOException {
     Path file = ClusterFolder.descriptionIn(folder);
-    if (Files.exists(file)) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "%s exists, and was left as it is. Edit it, or choose another folder.".formatted(file));
-    }
+    Usage.require(
+        !Files.exists(file),
+        "%s exists, and was left as it is. Edit it, or choose another folder.".formatted(file));
     save(folder, description, Secret.generate());
     return file;
   }
@@ -119,14 +118,12 @@ public final class Descriptions {
     if (before.equals(now)) {
       return;
     }
-    if (Files.exists(folder.resolve("logs"))) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
+    Usage.require(
+        !Files.exists(folder.resolve("logs")),
+        """
           This cluster has run on %s, and cannot move to %s. Nothing was started. To move, stop it \
           on every machine, copy its store with `backup`, and start a cluster in a new folder."""
-              .formatted(before, now));
-    }
+            .formatted(before, now));
     Files.createDirectories(folder);
     DiskFiles.writeDurably(file, now);
   }

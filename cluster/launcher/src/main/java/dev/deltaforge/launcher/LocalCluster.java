@@ -2,6 +2,7 @@ package dev.deltaforge.launcher;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.launcher.catchup.LocalDisks;
 import dev.deltaforge.launcher.daemon.ClientAccess;
 import dev.deltaforge.launcher.description.ClusterFolder;
@@ -77,25 +78,19 @@ public final class LocalCluster {
       return ClusterFolder.open(folder);
     }
     ClusterFolder cluster = ClusterFolder.open(folder);
-    if (!cluster.topology().isOnLoopback()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "%s names other machines. Nothing was started. Run 'node' on each.".formatted(file));
-    }
+    Usage.require(
+        cluster.topology().isOnLoopback(),
+        "%s names other machines. Nothing was started. Run 'node' on each.".formatted(file));
     int had =
         cluster.topology().of(Role.WORKER).size() + cluster.topology().retired(Role.WORKER).size();
-    if (workers.orElse(had) < had) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "This cluster has had %d workers. To drain some, name their hosts with --retire."
-              .formatted(had));
-    }
+    Usage.require(
+        workers.orElse(had) >= had,
+        "This cluster has had %d workers. To drain some, name their hosts with --retire."
+            .formatted(had));
     int hadZones = cluster.description().zones().size();
-    if (zones.orElse(hadZones) != hadZones) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "This cluster has %d zones. For others, start one in a new folder.".formatted(hadZones));
-    }
+    Usage.require(
+        zones.orElse(hadZones) == hadZones,
+        "This cluster has %d zones. For others, start one in a new folder.".formatted(hadZones));
     Description description = DescriptionFile.read(file).with(changes);
     String retired = cluster.description().hosts().getOrDefault(Topology.RETIRED, "");
     if (!retired.isEmpty() && changes.hosts().containsKey(Topology.RETIRED)) {

@@ -2,6 +2,7 @@ package dev.deltaforge.launcher;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.launcher.description.Topology;
 import java.io.IOException;
@@ -57,10 +58,9 @@ final class LoopbackDescription {
   }
 
   static Description workers(int count, boolean hasZones) {
-    if (count < 1 || count > MOST_WORKERS) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "One machine can have 1 to %d workers.".formatted(MOST_WORKERS));
-    }
+    Usage.require(
+        count >= 1 && count <= MOST_WORKERS,
+        "One machine can have 1 to %d workers.".formatted(MOST_WORKERS));
     int dataNodes = Math.max(count, LEAST_DATANODES);
     return Description.ofHosts(
         null,
@@ -73,10 +73,9 @@ final class LoopbackDescription {
 
   /** Deals out every address that a worker may get, so that the NameNodes know later ones too. */
   private static Description zones(int count) {
-    if (count < 1 || count > MOST_WORKERS) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "One machine can have 1 to %d zones.".formatted(MOST_WORKERS));
-    }
+    Usage.require(
+        count >= 1 && count <= MOST_WORKERS,
+        "One machine can have 1 to %d zones.".formatted(MOST_WORKERS));
     Map<String, String> zones = new TreeMap<>();
     for (int i = 0; i < MOST_WORKERS; i++) {
       String hosts = (i < 3 ? "127.0.0." + (i + 1) + "," : "") + "127.0.1." + (i + 1);

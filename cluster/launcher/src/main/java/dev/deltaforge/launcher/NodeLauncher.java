@@ -2,6 +2,7 @@ package dev.deltaforge.launcher;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.launcher.catchup.DiskServer;
 import dev.deltaforge.launcher.catchup.RemoteDisks;
 import dev.deltaforge.launcher.description.ClusterFolder;
@@ -128,12 +129,10 @@ public final class NodeLauncher {
                 cluster.topology().retired(Role.DATANODE).stream())
             .filter(daemon -> daemon.host().equals(host))
             .toList();
-    if (daemons.isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "The description has no host '%s'. Add it, give this machine's name with --host, or use --spot."
-              .formatted(host));
-    }
+    Usage.require(
+        !daemons.isEmpty(),
+        "The description has no host '%s'. Add it, give this machine's name with --host, or use --spot."
+            .formatted(host));
     return daemons;
   }
 

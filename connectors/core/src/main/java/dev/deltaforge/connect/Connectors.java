@@ -2,6 +2,7 @@ package dev.deltaforge.connect;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.ConsumerLimit;
@@ -188,10 +189,7 @@ public final class Connectors implements AutoCloseable {
 
   private Connector.Factory factoryOf(ConnectorSpec spec) {
     Connector.Factory factory = factories.get(spec.kind());
-    if (factory == null) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "This process cannot run a %s.".formatted(spec.kind()));
-    }
+    Usage.require(factory != null, "This process cannot run a %s.".formatted(spec.kind()));
     return factory;
   }
 }

@@ -3,7 +3,7 @@ package dev.deltaforge.iceberg;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.store.io.Storage;
 import java.util.Arrays;
 import java.util.List;
@@ -53,12 +53,10 @@ final class FolderWarehouse implements Warehouse {
     try (var folder = new TableFolder(location + "/" + table)) {
       TableMetadata found =
           TableMetadataParser.read(folder, location + "/" + pathOf(table, newest));
-      if (!TableFolder.plain(found.location()).equals(TableFolder.plain(folder.location()))) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            "The table at %s was made at %s, and names the files there. Use that location, or an empty one."
-                .formatted(folder.location(), found.location()));
-      }
+      Usage.require(
+          TableFolder.plain(found.location()).equals(TableFolder.plain(folder.location())),
+          "The table at %s was made at %s, and names the files there. Use that location, or an empty one."
+              .formatted(folder.location(), found.location()));
       return Optional.of(FutureTimes.without(found));
     }
   }

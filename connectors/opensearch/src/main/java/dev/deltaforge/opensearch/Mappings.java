@@ -6,6 +6,7 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,12 +32,10 @@ final class Mappings {
   /** Maps the fields that no index template of the user's has mapped. */
   static void complete(SearchCluster cluster, String index, SinkTable table) throws IOException {
     Map<String, Object> properties = propertiesOf(table.shape(), table.keyFields());
-    if (properties.put(TOMBSTONE, Map.of("type", "boolean")) != null) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "Table '%s' has a field '%s', which marks tombstones. Rename it, or leave it out."
-              .formatted(table.name(), TOMBSTONE));
-    }
+    Usage.require(
+        properties.put(TOMBSTONE, Map.of("type", "boolean")) == null,
+        "Table '%s' has a field '%s', which marks tombstones. Rename it, or leave it out."
+            .formatted(table.name(), TOMBSTONE));
     JsonNode mapping = SearchCluster.JSON.valueToTree(Map.of("properties", properties));
     leaveOut(
         mapping, cluster.ask("GET", "/" + index + "/_mapping", null).path(index).path("mappings"));

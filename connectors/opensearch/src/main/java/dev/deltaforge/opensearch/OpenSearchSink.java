@@ -6,6 +6,7 @@ import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.connect.sink.Step;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.opensearch.CheckpointDocument.Saved;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -65,12 +66,10 @@ final class OpenSearchSink implements Sink {
   }
 
   static String checkName(String name) {
-    if (!name.matches("[a-z0-9][a-z0-9_.-]{0,150}")) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "'%s' cannot name an index of OpenSearch. Use a-z, 0-9, and after the first character also _ . and -."
-              .formatted(name));
-    }
+    Usage.require(
+        name.matches("[a-z0-9][a-z0-9_.-]{0,150}"),
+        "'%s' cannot name an index of OpenSearch. Use a-z, 0-9, and after the first character also _ . and -."
+            .formatted(name));
     return name;
   }
 
@@ -94,11 +93,9 @@ final class OpenSearchSink implements Sink {
   @Override
   public void begin(Step step) throws IOException {
     List<SinkTable> loaded = step.tables().stream().filter(step::loads).toList();
-    if (step.tables().stream().map(this::aliasOf).distinct().count() < step.tables().size()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "Two tables' names differ only in case, and an index has a name in lower case. Send only one of them.");
-    }
+    Usage.require(
+        step.tables().stream().map(this::aliasOf).distinct().count() >= step.tables().size(),
+        "Two tables' names differ only in case, and an index has a name in lower case. Send only one of them.");
     for (SinkTable table : loaded) {
       refuseIfForeign(aliasOf(table));
     }

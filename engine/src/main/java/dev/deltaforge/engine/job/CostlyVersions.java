@@ -6,9 +6,8 @@ import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.UnfitJobException;
+import dev.deltaforge.errors.Usage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -61,15 +60,13 @@ public final class CostlyVersions {
     Map<String, Object> functions = new HashMap<>();
     for (CostlyMap<?, ?> map : mapsOf(graph)) {
       String answers = AnswerSets.of(map.name(), of(map));
-      if (!functions.computeIfAbsent(answers, first -> map.function()).equals(map.function())) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            """
+      Usage.require(
+          functions.computeIfAbsent(answers, first -> map.function()).equals(map.function()),
+          """
             Two costly maps have the name '%s', the same types and the same label, so each would \
             get the other's answers. Nothing was deployed. Give each a label of its own or, if \
             they are the same function, use one CostlyMap object in both places, within one module."""
-                .formatted(map.name()));
-      }
+              .formatted(map.name()));
     }
   }
 

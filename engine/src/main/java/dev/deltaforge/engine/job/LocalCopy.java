@@ -2,6 +2,7 @@ package dev.deltaforge.engine.job;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.protocol.LocalPaths;
 import dev.deltaforge.zset.io.FileIO;
 import java.io.IOException;
@@ -78,11 +79,9 @@ public final class LocalCopy implements BundleFile.Content {
     }
     Path source = LocalPaths.absolute(given);
     try {
-      if (!Files.exists(source) || source.getParent() == null) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            "There is no file or folder at %s, for --file %s.".formatted(source, name));
-      }
+      Usage.require(
+          Files.exists(source) && source.getParent() != null,
+          "There is no file or folder at %s, for --file %s.".formatted(source, name));
       BundleFile stored = BundleFile.of(name, out -> FileArchive.pack(source, out));
       LocalCopy copy = new LocalCopy(stored, folder -> copy(source, folder));
       if (!copy.matches(copy.path)) {

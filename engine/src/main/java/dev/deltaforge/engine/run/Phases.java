@@ -2,8 +2,7 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.errors.DamagedFileException;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
@@ -23,11 +22,9 @@ public interface Phases {
   /** Returns the phases that are entered once for a version. */
   default RunPhase aroundAttempts() {
     return (start, rest) -> {
-      if (!start.job().graph().checks().isEmpty()) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            "Nothing was published: the job has checks, and this engine has no phase for that.");
-      }
+      Usage.require(
+          start.job().graph().checks().isEmpty(),
+          "Nothing was published: the job has checks, and this engine has no phase for that.");
       return rest.apply(start);
     };
   }

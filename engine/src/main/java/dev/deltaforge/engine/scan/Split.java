@@ -6,8 +6,7 @@ import dev.deltaforge.engine.input.InputScan;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.engine.state.SetNames;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
@@ -62,11 +61,9 @@ public record Split(Table table, SignedSegments segments, int first, int end, In
 
   /** Returns one of {@code count} parts of a split that has all partitions. */
   Split cut(int number, int count) {
-    if (number < 0 || number >= count) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "There is no split %d of %d. Count from 0.".formatted(number, count));
-    }
+    Usage.require(
+        number >= 0 && number < count,
+        "There is no split %d of %d. Count from 0.".formatted(number, count));
     // Cut as a run's shards are, so that a task finds its files where that shard left them.
     int from = Shards.first(number, count, end);
     int to = Shards.first(number + 1, count, end);

@@ -13,6 +13,7 @@ import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.lifecycle.backfill.BackfillEstimate;
 import dev.deltaforge.lifecycle.backfill.BackfillPlan;
 import dev.deltaforge.lifecycle.backfill.BackfillReport;
@@ -87,12 +88,10 @@ public final class Deployer {
     List<String> names =
         CostlyVersions.mapsOf(candidate.graph()).stream().map(map -> map.name()).toList();
     for (String map : maps) {
-      if (!names.contains(map)) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            "The job has no costly map '%s'. Nothing was deployed. %s"
-                .formatted(map, Names.hint(map, names)));
-      }
+      Usage.require(
+          names.contains(map),
+          "The job has no costly map '%s'. Nothing was deployed. %s"
+              .formatted(map, Names.hint(map, names)));
     }
     candidate.keepAnswersOf(maps);
     return this;
@@ -117,11 +116,9 @@ public final class Deployer {
    */
   public static String livePipeline(Store store, JobSpec spec) {
     Deployment live = Deployments.liveOrNewest(Jobs.deployed(store));
-    if (live.className().equals(SqlCompiler.JOB)) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "The live job was made of SQL. Give its file with --sql, and any Java job with --pipeline. Nothing was deployed.");
-    }
+    Usage.require(
+        !live.className().equals(SqlCompiler.JOB),
+        "The live job was made of SQL. Give its file with --sql, and any Java job with --pipeline. Nothing was deployed.");
     Declarations had = live.origin().declarations();
     Declarations has = spec.declarations();
     Set<String> parameters = new HashSet<>(spec.parameters().keySet());
@@ -148,14 +145,12 @@ public final class Deployer {
 
   private static void checkGiven(String kind, String option, Set<String> live, Set<String> given) {
     List<String> dropped = live.stream().filter(not(given::contains)).toList();
-    if (!dropped.isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
+    Usage.require(
+        dropped.isEmpty(),
+        """
           The live job has %s that were not given: %s. Nothing was deployed. None is \
           inherited, so give each with %s. To drop them, name the job with --pipeline."""
-              .formatted(kind, String.join(", ", dropped), option));
-    }
+            .formatted(kind, String.join(", ", dropped), option));
   }
 
   /** Describes what {@link #deployTo} would do, or throws as it would. It only reads the store. */

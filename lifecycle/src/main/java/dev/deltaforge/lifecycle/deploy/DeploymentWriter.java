@@ -10,6 +10,7 @@ import dev.deltaforge.engine.schema.SchemaChange;
 import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.formats.convert.CsvDeclarations;
 import dev.deltaforge.formats.json.InputChecks;
 import dev.deltaforge.lifecycle.deploy.Deployment.Rollout;
@@ -132,11 +133,9 @@ record DeploymentWriter(Store store, CandidateJob job) {
   private Deployment after(Optional<Deployment> last, boolean mayHaveRecords, Version head) {
     Optional<Deployment> kept = last.filter(it -> mayHaveRecords);
     Rollout rollout = Rollout.after(last, head).holding(job.isOnHold());
-    if (job.isOnHold() && !rollout.waitsForApproval()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "No version reflects a batch yet, so there is nothing to compare. Nothing was deployed. Leave out --hold.");
-    }
+    Usage.require(
+        !job.isOnHold() || rollout.waitsForApproval(),
+        "No version reflects a batch yet, so there is nothing to compare. Nothing was deployed. Leave out --hold.");
     var functions = job.inputFunctions().after(kept, rollout.number(), head);
     Map<String, String> inputs = new TreeMap<>(kept.map(Deployment::inputs).orElse(Map.of()));
     Map<String, String> markers =

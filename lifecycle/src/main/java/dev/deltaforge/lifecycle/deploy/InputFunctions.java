@@ -8,6 +8,7 @@ import dev.deltaforge.engine.run.NoiseReport;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.lifecycle.costly.FunctionHasher;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
 import dev.deltaforge.store.model.Version;
@@ -42,12 +43,10 @@ final class InputFunctions {
   /** Notes the operator's consent that the kept records of these inputs get another function. */
   void allowRereading(Collection<String> inputs) {
     for (String input : inputs) {
-      if (!hashes.containsKey(input)) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            "The job has no input '%s'. Nothing was deployed. %s"
-                .formatted(input, Names.hint(input, hashes.keySet())));
-      }
+      Usage.require(
+          hashes.containsKey(input),
+          "The job has no input '%s'. Nothing was deployed. %s"
+              .formatted(input, Names.hint(input, hashes.keySet())));
     }
     reread.addAll(inputs);
   }

@@ -4,8 +4,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.input.InputScan;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.state.SetNames;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.text.RowJson;
@@ -35,12 +34,10 @@ public record KeptRecords(Store store, State state, JobCode job, Input<?> input)
   }
 
   private Optional<byte[]> find(List<String> fields, String set, InputScan scan) {
-    if (fields.size() != input.keyFields()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "Give the key of one record of '%s', which is (%s)."
-              .formatted(input.name(), String.join(", ", input.keyShape().names())));
-    }
+    Usage.require(
+        fields.size() == input.keyFields(),
+        "Give the key of one record of '%s', which is (%s)."
+            .formatted(input.name(), String.join(", ", input.keyShape().names())));
     List<RecordKey> keys = RecordKey.parseAll(input, fields, store.partitions());
 
     try (SegmentReader reader = new SegmentReader(store.storage())) {

@@ -2,8 +2,7 @@ package dev.deltaforge.lifecycle.restore;
 
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FileStatus;
@@ -48,12 +47,10 @@ public final class FileRepair {
 
   /** Returns the files that it has put back. */
   public List<String> fetchFrom(Store backup) {
-    if (!backup.id().equals(store.id()) || backup.identity().equals(store.identity())) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "%s is no backup of %s. Nothing was changed."
-              .formatted(backup.storage().location(), storage.location()));
-    }
+    Usage.require(
+        backup.id().equals(store.id()) && !backup.identity().equals(store.identity()),
+        "%s is no backup of %s. Nothing was changed."
+            .formatted(backup.storage().location(), storage.location()));
     List<String> fetched = new ArrayList<>();
     Set<String> unsound = null;
     // A manifest that is back may name further files that are missing.

@@ -5,8 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.Damage;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.formats.export.ReadableLines;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
@@ -83,12 +82,10 @@ public record Salvage(Store old, Store restored, Path folder) {
   static void prepare(Path folder) {
     try (Storage storage = Storage.at(folder.toString())) {
       storage.prepare("");
-      if (!storage.list("").isEmpty()) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            "%s is not empty. Nothing was changed. Give --salvage an empty folder."
-                .formatted(folder));
-      }
+      Usage.require(
+          storage.list("").isEmpty(),
+          "%s is not empty. Nothing was changed. Give --salvage an empty folder."
+              .formatted(folder));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.deltaforge.lifecycle.restore;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import java.nio.file.Path;
@@ -44,14 +45,12 @@ public record Takeover(Restore restore, Store old) {
 
   /** As {@link #run}, but if the old store cannot be copied, it returns what must be sent again. */
   public Optional<Salvage.Report> runOrSalvage(Path folder) {
-    if (!restore.isComparableTo(old)) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
+    Usage.require(
+        restore.isComparableTo(old),
+        """
           %s has lost ids, so nothing shows that the backup is of its history. Nothing was changed. \
           Stop its servers, repeat the command without --take-over, and then with --no-catch-up alone."""
-              .formatted(old.storage().location()));
-    }
+            .formatted(old.storage().location()));
     Salvage.prepare(folder);
     var unused = restore.catchUpOrRestoreBackup(old);
     return afterSeal(() -> restore.catchUpOrSalvage(old, folder));

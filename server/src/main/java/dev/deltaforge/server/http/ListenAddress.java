@@ -2,6 +2,7 @@ package dev.deltaforge.server.http;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.server.http.AccessCheck.Tokens;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -26,19 +27,15 @@ public record ListenAddress(
 
   public ListenAddress {
     advertised = advertised.map(ListenAddress::callable);
-    if (port < 0 || port > 0xFFFF) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "There is no port %d.".formatted(port));
-    }
-    if (!resolve(host).isLoopbackAddress() && tokens.isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "Will not listen on %s without tokens, since other machines can reach it. Set %s, %s or %s."
-              .formatted(
-                  host,
-                  AccessRole.READ.variable(),
-                  AccessRole.WRITE.variable(),
-                  AccessRole.ADMIN.variable()));
-    }
+    Usage.require(port >= 0 && port <= 0xFFFF, "There is no port %d.".formatted(port));
+    Usage.require(
+        resolve(host).isLoopbackAddress() || !tokens.isEmpty(),
+        "Will not listen on %s without tokens, since other machines can reach it. Set %s, %s or %s."
+            .formatted(
+                host,
+                AccessRole.READ.variable(),
+                AccessRole.WRITE.variable(),
+                AccessRole.ADMIN.variable()));
   }
 
   String url(int boundPort) {

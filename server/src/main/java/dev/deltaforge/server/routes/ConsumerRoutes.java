@@ -6,8 +6,7 @@ import static io.javalin.http.HandlerType.DELETE;
 import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.PUT;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.protocol.ConsumerLimit;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
@@ -59,10 +58,9 @@ public record ConsumerRoutes(Consumers consumers) {
     var given = new RequestParameters(request);
     long version = given.requiredNumber("version");
     Optional<String> id = given.text("version_id");
-    if (version != 0 && id.isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "Give the id of version %d as 'version_id'.".formatted(version));
-    }
+    Usage.require(
+        version == 0 || !id.isEmpty(),
+        "Give the id of version %d as 'version_id'.".formatted(version));
     Responses.json(
         request,
         consumers.save(

@@ -2,6 +2,7 @@ package dev.deltaforge.server.routes;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.store.read.TableChanges;
 import io.javalin.http.Context;
@@ -23,9 +24,7 @@ final class FeedBody {
         given.all("fields").stream().flatMap(names -> Stream.of(names.split(","))).toList();
     List<String> key = given.all("key");
     if (given.choice("format", Form.values()) == Form.UPSERT) {
-      if (!key.isEmpty()) {
-        throw new DeltaForgeException(ErrorCode.BAD_USAGE, "'key' does not go with format=upsert.");
-      }
+      Usage.require(key.isEmpty(), "'key' does not go with format=upsert.");
       return CompressedBody.forRequest(request, out -> changes.writeUpsertsTo(out, fields));
     } else if (!fields.isEmpty()) {
       throw new DeltaForgeException(ErrorCode.BAD_USAGE, "'fields' needs format=upsert.");

@@ -11,8 +11,7 @@ import dev.deltaforge.client.Service;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.scan.Split;
 import dev.deltaforge.engine.state.SetNames;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Hold;
@@ -137,15 +136,13 @@ public record RecoveryRoutes(
             given.count("of", 1, TableRoutes.MOST_SPLITS));
     long quarantined =
         store.state(version).digest(SetNames.quarantined(request.pathParam("input"))).rows();
-    if (quarantined > 0 && !given.flag("confirm")) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
+    Usage.require(
+        quarantined <= 0 || given.flag("confirm"),
+        """
           No split holds quarantined records, of which this input has %d in version %d. A snapshot \
           of the splits would discard them. /v1/quarantined lists those of the newest version. To \
           get the splits without them, add confirm=true."""
-              .formatted(quarantined, version));
-    }
+            .formatted(quarantined, version));
     tables.send(request, split, version, Format.JSONL);
   }
 }

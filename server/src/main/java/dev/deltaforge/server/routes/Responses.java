@@ -3,8 +3,7 @@ package dev.deltaforge.server.routes;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.server.metrics.Metrics;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
@@ -36,10 +35,9 @@ public final class Responses {
    * a writer that closes its stream while failing cannot make half a response look whole.
    */
   static OutputStream stream(Context request, String type) throws IOException {
-    if (request.protocol().equals("HTTP/1.0")) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "Use HTTP/1.1: under 1.0, a broken stream looks like a whole one.");
-    }
+    Usage.require(
+        !request.protocol().equals("HTTP/1.0"),
+        "Use HTTP/1.1: under 1.0, a broken stream looks like a whole one.");
     // Or else a request with "Connection: close" would get a body that ends with the connection.
     request.contentType(type).header(Header.TRANSFER_ENCODING, "chunked");
     return new FilterOutputStream(request.res().getOutputStream()) {

@@ -2,6 +2,7 @@ package dev.deltaforge.server.routes;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Shortcut;
 import dev.deltaforge.store.model.Version;
@@ -44,10 +45,9 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
           new RowQuery(
               table, given.all("key"), given.number("version"), given.text("after"), limit);
       var asked = new Asked(query, given.number("at_least"));
-      if (asked.atLeast.isPresent() && query.version().isPresent()) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE, "Give either 'version' or 'at_least', not both.");
-      }
+      Usage.require(
+          asked.atLeast.isEmpty() || query.version().isEmpty(),
+          "Give either 'version' or 'at_least', not both.");
       return asked;
     }
 

@@ -3,6 +3,7 @@ package dev.deltaforge.hdfs;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.store.io.Folders;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -90,14 +91,12 @@ record Hdfs(
     if (provider == null) {
       return;
     }
-    if (settings.get("dfs.ha.namenodes." + service) == null) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
+    Usage.require(
+        settings.get("dfs.ha.namenodes." + service) != null,
+        """
           Cannot connect to %s through %s, since DeltaForge must fail over by itself. Use a name \
           service that lists its NameNodes in dfs.ha.namenodes."""
-              .formatted(service, provider));
-    }
+            .formatted(service, provider));
     settings.set(FAILOVER + service, CountedFailovers.class.getName());
   }
 

@@ -1,7 +1,6 @@
 package dev.deltaforge.hdfs;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import java.io.IOException;
 import org.apache.hadoop.ha.protocolPB.HAServiceProtocolPB;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -44,14 +43,12 @@ final class RouterCheck {
       LOG.debug("HDFS did not say which protocols it serves.", e);
       return;
     }
-    if (!hasPassed) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
+    Usage.require(
+        hasPassed,
+        """
           %s is an HDFS Router or another proxy, which hides failovers, so a store there could \
           lose an accepted batch. Nothing was changed. Name the store by the name service that holds \
           it, which `hdfs dfsrouteradmin -ls` shows."""
-              .formatted(client.getUri()));
-    }
+            .formatted(client.getUri()));
   }
 }

@@ -1,7 +1,6 @@
 package dev.deltaforge.s3;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -110,11 +109,9 @@ final class Clients {
                   new SystemSettingsRegionProvider(), new AwsProfileRegionProvider())
               .getRegion();
     } catch (SdkClientException none) {
-      if (isAmazon) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            "Cannot tell where S3 is. Set AWS_REGION to the bucket's region, or AWS_ENDPOINT_URL to your server.");
-      }
+      Usage.require(
+          !isAmazon,
+          "Cannot tell where S3 is. Set AWS_REGION to the bucket's region, or AWS_ENDPOINT_URL to your server.");
       return Region.US_EAST_1;
     }
   }

@@ -3,6 +3,7 @@ package dev.deltaforge.store;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.store.clean.TakenFiles;
 import dev.deltaforge.store.io.FileStatus;
@@ -148,14 +149,12 @@ record Backup(
   }
 
   Version copyPinned(FolderCopier copier) {
-    if (logs.hasEarlierFormat()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
+    Usage.require(
+        !logs.hasEarlierFormat(),
+        """
           An earlier release is writing to %s, and a pin by this one would shut it out. So the copy to \
           %s was given up. Use that release's command, or stop its servers first."""
-              .formatted(store.storage().location(), target.location()));
-    }
+            .formatted(store.storage().location(), target.location()));
     Pin pin = pinOldest();
     try (RenewingPin unused = new RenewingPin(pin)) {
       Pin halt = pin.halting();

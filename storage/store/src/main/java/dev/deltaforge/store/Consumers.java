@@ -2,6 +2,7 @@ package dev.deltaforge.store;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConsumerLimit;
 import dev.deltaforge.protocol.ConsumerStatus;
@@ -43,12 +44,10 @@ public final class Consumers {
 
   /** Refuses a name that cannot be part of a URL, a metric and an environment variable. */
   public static void checkName(String name) {
-    if (name == null || !NAME.matcher(name).matches()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "'%.60s' cannot be a name. Use up to 40 of a-z, 0-9, _ and -, and begin with a letter."
-              .formatted(name));
-    }
+    Usage.require(
+        name != null && NAME.matcher(name).matches(),
+        "'%.60s' cannot be a name. Use up to 40 of a-z, 0-9, _ and -, and begin with a letter."
+            .formatted(name));
   }
 
   /** Returns the confirmed consumers and connectors. */
@@ -132,10 +131,9 @@ public final class Consumers {
   /** Returns the limit that is asked for, or if that is null, the one that the consumer has. */
   public static ConsumerLimit limitOf(Registry registry, String name, ConsumerLimit asked) {
     Registry.Position known = registry.consumers().get(name);
-    if (asked != null && (asked.versions() < 1 || asked.seconds() < 1)) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "A consumer's limit is at least 1 version and 1 second.");
-    }
+    Usage.require(
+        asked == null || !(asked.versions() < 1 || asked.seconds() < 1),
+        "A consumer's limit is at least 1 version and 1 second.");
     return asked != null ? asked : known != null ? known.limit() : ConsumerLimit.DEFAULT;
   }
 
@@ -247,21 +245,17 @@ public final class Consumers {
 
   private static RetentionState changed(RetentionState state, UnaryOperator<Registry> change) {
     Registry next = change.apply(state.registryOrEmpty());
-    if (next.consumers().size() > MOST || next.connectors().size() > MOST) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "A store has at most %d consumers, and as many connectors. Remove one first."
-              .formatted(MOST));
-    }
+    Usage.require(
+        next.consumers().size() <= MOST && next.connectors().size() <= MOST,
+        "A store has at most %d consumers, and as many connectors. Remove one first."
+            .formatted(MOST));
     return state.withRegistry(next);
   }
 
   private static void refuseSink(Registry registry, String name) {
-    if (registry.connectors().containsKey(Registry.keyOf(ConnectorSpec.Kind.SINK, name))) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "The consumer '%s' belongs to a sink, and was left as it is. Use another name."
-              .formatted(name));
-    }
+    Usage.require(
+        !registry.connectors().containsKey(Registry.keyOf(ConnectorSpec.Kind.SINK, name)),
+        "The consumer '%s' belongs to a sink, and was left as it is. Use another name."
+            .formatted(name));
   }
 }

@@ -1,7 +1,6 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 
 /**
  * How much this process lets wait, and takes on at once. The processes of one store may differ in
@@ -65,11 +64,9 @@ public record Limits(
 
   private static long setting(String name, long otherwise) {
     String text = System.getProperty("deltaforge." + name, Long.toString(otherwise));
-    if (!text.matches("[1-9][0-9]{0,17}")) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "-Ddeltaforge.%s must be a whole number above 0, not '%s'.".formatted(name, text));
-    }
+    Usage.require(
+        text.matches("[1-9][0-9]{0,17}"),
+        "-Ddeltaforge.%s must be a whole number above 0, not '%s'.".formatted(name, text));
     return Long.parseLong(text);
   }
 }

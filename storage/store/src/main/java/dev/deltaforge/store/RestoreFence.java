@@ -1,7 +1,6 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.protocol.CleanUp;
 import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.store.io.Folders;
@@ -85,18 +84,14 @@ public record RestoreFence(Store restored) {
    */
   List<String> raise() {
     List<String> markers = addMarker(fence() + "-");
-    if (restored.storage().confirm(() -> hasMarker(KEPT))) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "%s was opened for batches, or a cluster has begun to serve it, so nothing was copied."
-              .formatted(restored.storage().location()));
-    }
-    if (restored.storage().confirm(this::mayDelete)) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "A clean-up of %s may yet delete files, so none were copied. Restore to another prefix."
-              .formatted(restored.storage().location()));
-    }
+    Usage.require(
+        !restored.storage().confirm(() -> hasMarker(KEPT)),
+        "%s was opened for batches, or a cluster has begun to serve it, so nothing was copied."
+            .formatted(restored.storage().location()));
+    Usage.require(
+        !restored.storage().confirm(this::mayDelete),
+        "A clean-up of %s may yet delete files, so none were copied. Restore to another prefix."
+            .formatted(restored.storage().location()));
     return markers;
   }
 

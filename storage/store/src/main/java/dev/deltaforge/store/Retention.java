@@ -1,7 +1,6 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import java.time.Duration;
 
 /**
@@ -12,8 +11,6 @@ import java.time.Duration;
  */
 public record Retention(int versions, Duration age) {
   public Retention {
-    if (versions < 1) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "At least one version must be kept.");
-    }
+    Usage.require(versions >= 1, "At least one version must be kept.");
   }
 }

@@ -1,8 +1,6 @@
 package dev.deltaforge.cli.command.cluster;
 
 import dev.deltaforge.cli.command.Subcommand;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.launcher.NodeLauncher;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -56,10 +54,7 @@ public final class NodeCommand extends Subcommand {
     Map<String, Path> elsewhere = new HashMap<>();
     Optional.ofNullable(scratch).ifPresent(path -> elsewhere.put("scratch", path));
     Optional.ofNullable(logs).ifPresent(path -> elsewhere.put("logs", path));
-    if (zone != null && !spot) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "--zone needs --spot. Other machines have theirs under [zones].");
-    }
+    require(zone == null || spot, "--zone needs --spot. Other machines have theirs under [zones].");
     NodeLauncher node =
         spot
             ? NodeLauncher.spot(folder, host.name(), Optional.ofNullable(zone))

@@ -41,9 +41,7 @@ public final class InitCommand extends Subcommand {
   @Override
   public Integer call() {
     String name = job.bundle.jobOf(pipeline).orElse(null);
-    if (name == null) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "Give --pipeline NAME, or --sql FILE.");
-    }
+    require(name != null, "Give --pipeline NAME, or --sql FILE.");
     Deployer deployer = new Deployer(name, job.bundle.compiled(pipeline));
     try (Store store = withoutJob(job.storage())) {
       JobCode code = deployer.asFirst().deployTo(store);

@@ -2,8 +2,7 @@ package dev.deltaforge.cli.command.operate;
 
 import dev.deltaforge.cli.command.BundleOptions;
 import dev.deltaforge.cli.command.TargetCommand;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.store.io.Storage;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -17,14 +16,12 @@ final class JobOptions {
 
   /** Connects to the store's storage. */
   Storage storage() {
-    if (TargetCommand.namesServers(store)) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
+    Usage.require(
+        !TargetCommand.namesServers(store),
+        """
           A server never takes code, since whoever can reach it could then run anything. Name the \
           store itself, a folder, hdfs://… or s3://…, in place of %s. Its servers will find the new job there."""
-              .formatted(store));
-    }
+            .formatted(store));
     return Storage.at(store);
   }
 }

@@ -5,6 +5,7 @@ import static dev.deltaforge.launcher.description.Topology.REPLICAS;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Product;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.launcher.catchup.Disks;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
@@ -191,10 +192,8 @@ public final class DeltaForgeServer extends Program {
     init.arguments(description.initOptions().toArray());
     init.arguments("--partitions", cluster.topology().partitions());
     int outcome = init.run();
-    if (outcome == BAD_USAGE) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "The store could not be made. Correct the pipeline, and try again.");
-    }
+    Usage.require(
+        outcome != BAD_USAGE, "The store could not be made. Correct the pipeline, and try again.");
     if (outcome != 0) {
       throw new IOException("'init' to succeed");
     }

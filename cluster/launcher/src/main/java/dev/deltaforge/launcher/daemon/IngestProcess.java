@@ -1,9 +1,8 @@
 package dev.deltaforge.launcher.daemon;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Product;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.launcher.catchup.Disks;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
@@ -143,11 +142,9 @@ final class IngestProcess extends Program {
 
   private static long bytesOf(String setting, String size) {
     Matcher parts = Pattern.compile("(?i)(\\d{1,15})([kmgt]?)b?").matcher(size.strip());
-    if (!parts.matches()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "%s must be a size such as 512m or 8g, not '%s'.".formatted(setting, size));
-    }
+    Usage.require(
+        parts.matches(),
+        "%s must be a size such as 512m or 8g, not '%s'.".formatted(setting, size));
     int power = " kmgt".indexOf(parts.group(2).toLowerCase(Locale.ROOT));
     return Long.parseLong(parts.group(1)) << 10 * power;
   }

@@ -2,8 +2,7 @@ package dev.deltaforge.launcher.description;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,14 +35,12 @@ public final class Secret {
 
   public static Secret read(Path file) throws IOException {
     String text = Files.exists(file) ? Files.readString(file).strip() : "";
-    if (text.length() < BYTES) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
+    Usage.require(
+        text.length() >= BYTES,
+        """
           The cluster's secret %s is missing or too short. Nothing was started.
           'cluster new' makes one. Copy it to every machine, beside the description."""
-              .formatted(file));
-    }
+            .formatted(file));
     return new Secret(text);
   }
 

@@ -1,7 +1,6 @@
 package dev.deltaforge.launcher.process;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
 import java.io.File;
@@ -151,12 +150,10 @@ public final class JavaCommand {
 
   private static Path home() {
     String home = System.getProperty("deltaforge.home", "");
-    if (!Files.isDirectory(Path.of(home, "lib", "hdfs"))) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "Cannot find the daemons' libraries in '%s'. Start them with the deltaforge script."
-              .formatted(home));
-    }
+    Usage.require(
+        Files.isDirectory(Path.of(home, "lib", "hdfs")),
+        "Cannot find the daemons' libraries in '%s'. Start them with the deltaforge script."
+            .formatted(home));
     return Path.of(home).toAbsolutePath();
   }
 }

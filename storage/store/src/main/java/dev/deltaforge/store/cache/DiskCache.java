@@ -1,7 +1,6 @@
 package dev.deltaforge.store.cache;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.io.FileIO;
@@ -33,11 +32,9 @@ public record DiskCache(Optional<Path> chosenFolder, long capacityBytes) {
     // Setting DELTAFORGE_CACHE_MIB: the size of that cache, by default 8192. With `--spark`, set
     // `spark.deltaforge.cache.size` instead.
     String mib = System.getenv().getOrDefault("DELTAFORGE_CACHE_MIB", "8192");
-    if (!mib.matches("[1-9][0-9]{0,8}")) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "DELTAFORGE_CACHE_MIB must be a positive number, not '%s'.".formatted(mib));
-    }
+    Usage.require(
+        mib.matches("[1-9][0-9]{0,8}"),
+        "DELTAFORGE_CACHE_MIB must be a positive number, not '%s'.".formatted(mib));
     return new DiskCache(
         Optional.ofNullable(System.getenv("DELTAFORGE_CACHE_DIR")).map(Path::of),
         Long.parseLong(mib) << 20);

@@ -2,7 +2,7 @@ package dev.deltaforge.store.log;
 
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Provenance;
@@ -55,12 +55,10 @@ record FolderLogs(FolderStorage storage) implements LogStore {
     storage.markAsOriginal(home);
     String permit = home + PERMIT;
     moveInto(permit, SUCCESSOR);
-    if (!storage.move(home, SUCCESSOR) || !moveInto(permit, Folders.LOGS)) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "Another `restore` has overtaken this one, which leaves %s as it is."
-              .formatted(storage.location()));
-    }
+    Usage.require(
+        storage.move(home, SUCCESSOR) && moveInto(permit, Folders.LOGS),
+        "Another `restore` has overtaken this one, which leaves %s as it is."
+            .formatted(storage.location()));
     if (home().isEmpty()) {
       throw new DamagedFileException(Folders.LOGS, "it is missing");
     }

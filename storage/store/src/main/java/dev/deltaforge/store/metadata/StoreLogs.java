@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Privacy;
@@ -311,11 +312,9 @@ public record StoreLogs(
 
     /** Returns the metadata of a copy with other partitions, or throws {@code BAD_USAGE}. */
     public StoreMetadata withPartitions(int partitions) {
-      if (partitions < 1 || partitions > Partitions.MAX) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            "A store has from 1 to %d partitions, not %d.".formatted(Partitions.MAX, partitions));
-      }
+      Usage.require(
+          partitions >= 1 && partitions <= Partitions.MAX,
+          "A store has from 1 to %d partitions, not %d.".formatted(Partitions.MAX, partitions));
       return new StoreMetadata(partitions, secret);
     }
 

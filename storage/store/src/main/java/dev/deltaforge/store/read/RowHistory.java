@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.protocol.RowLog;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.SourceMove;
@@ -26,10 +27,8 @@ public record RowHistory(Store store, TableReader tables) {
 
   /** Returns the newest {@code limit} changes in the versions below {@code before}. */
   public RowLog of(String table, List<String> key, long before, int limit) {
-    if (key.isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "Name a key, or its first fields. For a whole table, use changes.");
-    }
+    Usage.require(
+        !key.isEmpty(), "Name a key, or its first fields. For a whole table, use changes.");
     Version head = store.head();
     var unused = head.table(table);
     List<RowLog.Entry> entries = new ArrayList<>();

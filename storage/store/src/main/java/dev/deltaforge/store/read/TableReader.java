@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.SharedFiles;
@@ -77,9 +78,7 @@ public final class TableReader implements AutoCloseable {
 
   /** As the other {@code rows}, for a caller that counts the heap that its pages take. */
   public Page rows(RowQuery query, PageRoom room) {
-    if (query.limit() < 1) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "The limit must be at least 1.");
-    }
+    Usage.require(query.limit() >= 1, "The limit must be at least 1.");
     Optional<PageToken> after = query.after().map(token -> PageToken.decode(token, query));
     VersionTables tables = at(versionOf(query, after));
     TableFiles table = use(tables.table(query.table()));
