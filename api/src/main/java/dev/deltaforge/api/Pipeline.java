@@ -151,14 +151,10 @@ public final class Pipeline {
   }
 
   private static boolean canOrder(Shape shape) {
-    if (shape instanceof Shape.Maybe maybe) {
-      return canOrder(maybe.value());
-    } else if (shape instanceof Shape.Reversed reversed) {
-      return canOrder(reversed.value());
-    }
+
     return List.<Shape>of(
             Shape.Scalar.INSTANT, Shape.Scalar.LONG, Shape.Scalar.INT, Shape.Scalar.STRING)
-        .contains(shape);
+        .contains(shape.plain());
   }
 
   /**

@@ -25,7 +25,7 @@ import java.util.function.Supplier;
  * Sends files as one batch: small ones in one request. Otherwise each is staged by itself, and one
  * last request accepts them all.
  */
-final class Uploads {
+record Uploads(Failover servers) {
   private static final int AT_ONCE = 16;
   private static final int MOST_STAGINGS = 3;
 
@@ -40,12 +40,6 @@ final class Uploads {
 
   /** How servers of all releases refuse receipts that have become obsolete. */
   private static final String STAGE_AGAIN = "Send its files again";
-
-  private final Failover servers;
-
-  Uploads(Failover servers) {
-    this.servers = servers;
-  }
 
   static Request request(String method, NewBatch batch) {
     return request(method, batch, "");

@@ -1,7 +1,5 @@
 package dev.deltaforge.corpus;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Locale;
 import java.util.function.BiFunction;
 
@@ -34,13 +32,7 @@ public final class Profile {
     };
   }
 
-  /** Returns a profile of edited copies of the HTML files under a folder, which it reads now. */
-  public static Profile copiesOf(Path folder) throws IOException {
-    SavedPages saved = SavedPages.read(folder);
-    return noisy("saved-" + saved.checksum(), saved::writer);
-  }
-
-  private static Profile noisy(String name, BiFunction<Sites, Text, PageWriter> writers) {
+  static Profile noisy(String name, BiFunction<Sites, Text, PageWriter> writers) {
     return new Profile(name, (sites, out) -> new Noise(writers.apply(sites, out), out));
   }
 

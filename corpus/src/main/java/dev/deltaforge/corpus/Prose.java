@@ -3,18 +3,8 @@ package dev.deltaforge.corpus;
 import java.util.function.Function;
 
 /** Writes what a reader of a page sees: sentences, phrases and links. */
-final class Prose {
+record Prose(Sites sites, Text out, Function<Dice, byte[]> vocabulary) {
   private static final String[] ASIDES = {" &amp; ", " &mdash; ", "&nbsp;", "&#8217;s ", " / "};
-
-  private final Sites sites;
-  private final Text out;
-  private final Function<Dice, byte[]> vocabulary;
-
-  Prose(Sites sites, Text out, Function<Dice, byte[]> vocabulary) {
-    this.sites = sites;
-    this.out = out;
-    this.vocabulary = vocabulary;
-  }
 
   void sentences(Dice dice) {
     for (int sentence = dice.below(3); sentence >= 0; sentence--) {

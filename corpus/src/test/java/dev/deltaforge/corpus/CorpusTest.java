@@ -55,23 +55,6 @@ class CorpusTest {
   }
 
   @Test
-  void copiesOfSavedPagesKeepTheirMarkupAndLinkToTheirOwnSite(@TempDir Path folder)
-      throws IOException {
-    String body = "<P>\"Ü\\\u0001\t\r\n<a href='https://%s/next'><a href='//other.org/'>";
-    Files.writeString(folder.resolve("a.html"), body.formatted("saved.example"));
-    Corpus corpus = new Corpus(60, 2, List.of(), Profile.copiesOf(folder));
-
-    assertThat(replay(corpus, "noisyx3,storm:100x3,recrawl"))
-        .allSatisfy(
-            (url, html) ->
-                assertThat(TOKEN.matcher(html).replaceAll(""))
-                    .startsWith(body.formatted(url.split("/")[2])))
-        .anySatisfy((url, html) -> assertThat(html).containsPattern(TOKEN))
-        .anySatisfy((url, html) -> assertThat(html).endsWith("</p>"))
-        .anySatisfy((url, html) -> assertThat(html).endsWith("</a> "));
-  }
-
-  @Test
   void noisyTickChangesNothingButTheTokensOfEachPageThatItFetches() throws IOException {
     Corpus corpus = new Corpus(200, 9, Load.parse("tick"), Profile.WEB);
     Map<String, String> plain = new HashMap<>();

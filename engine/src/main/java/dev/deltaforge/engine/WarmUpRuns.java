@@ -12,6 +12,7 @@ import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Draft;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
@@ -52,9 +53,7 @@ final class WarmUpRuns implements AutoCloseable {
         && bytes() > LEAST_GROWTH * bytesOf(build.store().state(base.number()))
         && !RunPhase.Start.hasCostlyMaps(build.job())
         && !build.runner().preferredWorkers().isEmpty()) {
-      Thread thread = new Thread(this::runQuietly, "warm-up");
-      thread.setDaemon(true);
-      thread.start();
+      Daemons.start("warm-up", this::runQuietly);
     }
     return this;
   }

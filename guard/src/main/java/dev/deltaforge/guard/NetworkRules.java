@@ -3,12 +3,7 @@ package dev.deltaforge.guard;
 import java.net.InetAddress;
 
 /** Only a costly map may use the network, because only its answers are saved. */
-final class NetworkRules {
-  private final Guard guard;
-
-  NetworkRules(Guard guard) {
-    this.guard = guard;
-  }
+record NetworkRules(Guard guard) {
 
   Object use(String action) {
     if (guard.policy().costly()) {

@@ -15,4 +15,14 @@ public final class Checksums {
     crc.update(bytes, offset, length);
     return (int) crc.getValue();
   }
+
+  /**
+   * Returns the checksum of the first bytes of {@code head}, followed by a range of {@code rest}.
+   */
+  public static int of(byte[] head, int headLength, byte[] rest, int offset, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(head, 0, headLength);
+    crc.update(rest, offset, length);
+    return (int) crc.getValue();
+  }
 }

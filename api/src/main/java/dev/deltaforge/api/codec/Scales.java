@@ -38,7 +38,7 @@ public final class Scales {
 
   /** Returns whether the shape is one decimal, which may be optional or descending. */
   public static boolean isOneDecimal(Shape shape) {
-    return unwrap(shape) == Shape.Scalar.DECIMAL;
+    return shape.plain() == Shape.Scalar.DECIMAL;
   }
 
   /** Returns whether the codec writes decimals with their scales. */
@@ -185,7 +185,7 @@ public final class Scales {
   }
 
   private static int fieldsIn(Shape shape) {
-    Shape inner = unwrap(shape);
+    Shape inner = shape.plain();
     if (inner instanceof Shape.Struct struct) {
       int fields = 0;
       for (Shape.Field part : struct.fields()) {
@@ -206,13 +206,6 @@ public final class Scales {
     boolean flag = in.readBoolean();
     out.writeBoolean(flag);
     return flag;
-  }
-
-  private static Shape unwrap(Shape shape) {
-    if (shape instanceof Shape.Maybe maybe) {
-      return unwrap(maybe.value());
-    }
-    return shape instanceof Shape.Reversed reversed ? unwrap(reversed.value()) : shape;
   }
 
   private record Dropping<T>(Codec<T> exact) implements Codec<T> {

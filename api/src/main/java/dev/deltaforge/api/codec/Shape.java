@@ -24,6 +24,21 @@ public sealed interface Shape extends Serializable {
     return this instanceof Reversed reversed ? reversed.value().holds(scalar) : this == scalar;
   }
 
+  /** Returns the shape of a value that is present, without {@link Maybe} or {@link Reversed}. */
+  default Shape plain() {
+    if (this instanceof Maybe maybe) {
+      return maybe.value().plain();
+    }
+    return this instanceof Reversed reversed ? reversed.value().plain() : this;
+  }
+
+  /** Returns whether this is a {@link Maybe}, in either order. */
+  default boolean mayBeAbsent() {
+    return this instanceof Reversed reversed
+        ? reversed.value().mayBeAbsent()
+        : this instanceof Maybe;
+  }
+
   /**
    * A single value. Both {@code INT} and {@code LONG} are written as longs. A constant's position
    * enters the signatures of steps, so new ones go last.

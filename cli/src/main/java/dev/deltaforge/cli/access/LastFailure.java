@@ -2,11 +2,10 @@ package dev.deltaforge.cli.access;
 
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.RecordAtFault;
+import dev.deltaforge.server.election.Activity.Failure;
 import dev.deltaforge.store.Store;
 import java.time.Instant;
 import java.util.List;
@@ -22,13 +21,6 @@ final class LastFailure {
   private static final Logger LOG = LoggerFactory.getLogger(LastFailure.class);
   private static final String PREFIX = "last-failure-";
 
-  private record Note(
-      Instant at,
-      ErrorCode code,
-      String message,
-      int attempts,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RecordAtFault> records) {}
-
   private LastFailure() {}
 
   static void record(Store store, DeltaForgeException failure) {
@@ -37,7 +29,7 @@ final class LastFailure {
       int attempts = find(store, head).map(note -> note.path("attempts").asInt()).orElse(0) + 1;
       byte[] note =
           WIRE.write(
-              new Note(
+              new Failure(
                   Instant.now(),
                   failure.code(),
                   failure.getMessage(),

@@ -4,8 +4,7 @@ import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import dev.deltaforge.cli.terminal.Output;
 import dev.deltaforge.cli.terminal.Words;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -53,9 +52,7 @@ public abstract class Subcommand implements Callable<Integer> {
 
   /** Refuses the command as bad usage, unless the condition holds. */
   protected static void require(boolean holds, String message) {
-    if (!holds) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, message);
-    }
+    Usage.require(holds, message);
   }
 
   /** Prints the result: {@code value} as JSON with snake_case names if asked, or else the text. */

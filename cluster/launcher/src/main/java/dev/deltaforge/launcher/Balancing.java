@@ -12,15 +12,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** Gives new or emptied DataNodes their share of the data. */
-public final class Balancing {
+public record Balancing(ClusterFolder cluster) {
   /** No daemon has this number, so the tools get a folder and a log of their own. */
   private static final Daemon TOOL = new Daemon(Role.DATANODE, 0, "localhost", 0);
-
-  private final ClusterFolder cluster;
-
-  public Balancing(ClusterFolder cluster) {
-    this.cluster = cluster;
-  }
 
   public Path log() {
     return cluster.log(TOOL);

@@ -24,14 +24,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 
 /** A whole cluster on this machine. Once it is up nothing watches it, so what dies stays dead. */
-public final class LocalCluster {
+public record LocalCluster(Path folder) {
   private static final long POLL_MILLIS = 500;
-
-  private final Path folder;
-
-  public LocalCluster(Path folder) {
-    this.folder = folder;
-  }
 
   /**
    * Starts what is not running, and returns once all is healthy.

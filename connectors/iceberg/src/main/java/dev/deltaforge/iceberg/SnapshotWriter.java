@@ -24,21 +24,11 @@ import org.apache.iceberg.deletes.BaseDVFileWriter;
 import org.apache.iceberg.io.OutputFileFactory;
 
 /** Turns one table's part of a decision into a tagged snapshot, and removes the oldest tags. */
-final class SnapshotWriter {
+record SnapshotWriter(Draft draft, Decision decision, Decision.Part part) {
   /** In a snapshot's summary. */
   static final String VERSION = "deltaforge.version";
 
   static final String VERSION_ID = "deltaforge.version-id";
-
-  private final Draft draft;
-  private final Decision decision;
-  private final Decision.Part part;
-
-  SnapshotWriter(Draft draft, Decision decision, Decision.Part part) {
-    this.draft = draft;
-    this.decision = decision;
-    this.part = part;
-  }
 
   static String tagOf(long version) {
     return "v" + version;

@@ -2,10 +2,10 @@ package dev.deltaforge.engine.batch;
 
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.zset.Checksums;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * The layout of a {@link Part}. Each row starts with a header: partition 0, then the line's number
@@ -129,8 +129,6 @@ public final class PartLayout {
 
   /** Returns the checksum of a line in an original. */
   public static long checksum(byte[] line, int from, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(line, from, length);
-    return crc.getValue();
+    return Integer.toUnsignedLong(Checksums.of(line, from, length));
   }
 }

@@ -11,16 +11,7 @@ import java.util.List;
 import java.util.jar.JarFile;
 
 /** A module's view of its job's jars, which notes all that the module asks of them. */
-final class ModuleJars implements Jars {
-  private final ClassPath all;
-  private final LoadRecord record;
-  private final GuardedLoader loader;
-
-  ModuleJars(ClassPath all, LoadRecord record, GuardedLoader loader) {
-    this.all = all;
-    this.record = record;
-    this.loader = loader;
-  }
+record ModuleJars(ClassPath all, LoadRecord record, GuardedLoader loader) implements Jars {
 
   List<Resource> find(String name) {
     record.note(Kind.ENTRY, name);

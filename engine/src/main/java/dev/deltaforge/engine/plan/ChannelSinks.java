@@ -15,6 +15,7 @@ import dev.deltaforge.engine.operator.reduce.Sum;
 import dev.deltaforge.engine.operator.skew.SkewedKeys;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** The ends of flows, where an object becomes a row of bytes and is routed to its partition. */
@@ -49,27 +50,12 @@ final class ChannelSinks {
     };
   }
 
-  /** Writes a row's value for an ordered reducer. */
-  static <S, V> Value<S> valueFor(
-      String step, Combiner<V, ?> combiner, Reducer.Ordered<S, V, ?> reducer) {
+  /** Writes a row's value for an ordered or mergeable reducer. */
+  static <S, V> Value<S> valueFor(String step, Combiner<V, ?> combiner, Function<S, V> valueOf) {
     return (out, row) -> {
       V value;
       try {
-        value = Objects.requireNonNull(reducer.valueOf(row), OperatorFailures.NULL_RESULT);
-      } catch (RuntimeException e) {
-        throw OperatorFailures.inValueFunction(step, e);
-      }
-      combiner.writeValue(out, value);
-    };
-  }
-
-  /** Writes a row's value for a mergeable reducer. */
-  static <S, V> Value<S> valueFor(
-      String step, Combiner<V, ?> combiner, Reducer.Mergeable<S, V, ?> reducer) {
-    return (out, row) -> {
-      V value;
-      try {
-        value = Objects.requireNonNull(reducer.valueOf(row), OperatorFailures.NULL_RESULT);
+        value = Objects.requireNonNull(valueOf.apply(row), OperatorFailures.NULL_RESULT);
       } catch (RuntimeException e) {
         throw OperatorFailures.inValueFunction(step, e);
       }

@@ -57,7 +57,8 @@ final class ReducerRules {
       StepBuilder step, Node.Reduce<K, S, R> reduce, Reducer.Ordered<S, V, R> reducer) {
     Combiner<V, R> topK = new TopKCombiner<>(reducer);
     String name =
-        addFinalAggregate(step, reduce, topK, ChannelSinks.valueFor(reduce.name(), topK, reducer));
+        addFinalAggregate(
+            step, reduce, topK, ChannelSinks.valueFor(reduce.name(), topK, reducer::valueOf));
     step.applied(
         "'%s' needs only each key's top %s, so it saves its values sorted, and a change reads only the first ones.",
         name, topK.mostPartials());
@@ -68,7 +69,8 @@ final class ReducerRules {
       StepBuilder step, Node.Reduce<K, S, R> reduce, Reducer.Mergeable<S, V, R> reducer) {
     Combiner<V, R> tree = new MergeTree<>(reducer, SavedRecords::check);
     String name =
-        addFinalAggregate(step, reduce, tree, ChannelSinks.valueFor(reduce.name(), tree, reducer));
+        addFinalAggregate(
+            step, reduce, tree, ChannelSinks.valueFor(reduce.name(), tree, reducer::valueOf));
     step.applied(
         "'%s' can merge values but not subtract them, so it saves them all, with a tree of partial results for each large key.",
         name);

@@ -127,14 +127,7 @@ public final class DeferredWrites {
   }
 
   /** The one file that a block has from {@code start} on. */
-  private static final class Unpacked implements FileIO, OpenFile {
-    private final byte[] block;
-    private final int start;
-
-    Unpacked(byte[] block, int start) {
-      this.block = block;
-      this.start = start;
-    }
+  private record Unpacked(byte[] block, int start) implements FileIO, OpenFile {
 
     @Override
     public NewFile create(String path) {

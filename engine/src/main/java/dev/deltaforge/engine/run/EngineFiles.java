@@ -9,6 +9,7 @@ import dev.deltaforge.zset.io.OpenFile;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The store's files, for a thread that runs under the job's class loader. Each call switches back
@@ -23,113 +24,65 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
 
   @Override
   public NewFile create(String path) {
-    try (var unused = ContextLoader.set(loader)) {
-      return new Writer(files.create(path), loader);
-    } catch (RuntimeException e) {
-      throw ofStorage(e);
-    }
+    return call(loader, () -> new Writer(files.create(path), loader));
   }
 
   @Override
   public OpenFile open(String path) {
-    try (var unused = ContextLoader.set(loader)) {
-      return new Reader(files.open(path), loader);
-    } catch (RuntimeException e) {
-      throw ofStorage(e);
-    }
+    return call(loader, () -> new Reader(files.open(path), loader));
   }
 
   @Override
   public void prefetch(String path, int length) {
-    try (var unused = ContextLoader.set(loader)) {
-      files.prefetch(path, length);
-    } catch (RuntimeException e) {
-      throw ofStorage(e);
-    }
+    run(loader, () -> files.prefetch(path, length));
   }
 
   @Override
   public Optional<LongSupplier> cacheMisses() {
-    try (var unused = ContextLoader.set(loader)) {
-      return files.cacheMisses();
-    } catch (RuntimeException e) {
-      throw ofStorage(e);
-    }
+    return call(loader, () -> files.cacheMisses());
   }
 
   private record Writer(NewFile file, ClassLoader loader) implements NewFile {
     @Override
     public void write(byte[] bytes, int offset, int length) {
-      try (var unused = ContextLoader.set(loader)) {
-        file.write(bytes, offset, length);
-      } catch (RuntimeException e) {
-        throw ofStorage(e);
-      }
+      run(loader, () -> file.write(bytes, offset, length));
     }
 
     @Override
     public void endWriting() {
-      try (var unused = ContextLoader.set(loader)) {
-        file.endWriting();
-      } catch (RuntimeException e) {
-        throw ofStorage(e);
-      }
+      run(loader, () -> file.endWriting());
     }
 
     @Override
     public void finish() {
-      try (var unused = ContextLoader.set(loader)) {
-        file.finish();
-      } catch (RuntimeException e) {
-        throw ofStorage(e);
-      }
+      run(loader, () -> file.finish());
     }
 
     @Override
     public void close() {
-      try (var unused = ContextLoader.set(loader)) {
-        file.close();
-      } catch (RuntimeException e) {
-        throw ofStorage(e);
-      }
+      run(loader, () -> file.close());
     }
   }
 
   private record Reader(OpenFile file, ClassLoader loader) implements OpenFile {
     @Override
     public void read(long position, byte[] into, int offset, int length) {
-      try (var unused = ContextLoader.set(loader)) {
-        file.read(position, into, offset, length);
-      } catch (RuntimeException e) {
-        throw ofStorage(e);
-      }
+      run(loader, () -> file.read(position, into, offset, length));
     }
 
     @Override
     public boolean distrust() {
-      try (var unused = ContextLoader.set(loader)) {
-        return file.distrust();
-      } catch (RuntimeException e) {
-        throw ofStorage(e);
-      }
+      return call(loader, () -> file.distrust());
     }
 
     @Override
     public Optional<OpenFile> behindCopy() {
-      try (var unused = ContextLoader.set(loader)) {
-        return file.behindCopy().map(original -> new Reader(original, loader));
-      } catch (RuntimeException e) {
-        throw ofStorage(e);
-      }
+      return call(loader, () -> file.behindCopy().map(original -> new Reader(original, loader)));
     }
 
     @Override
     public void close() {
-      try (var unused = ContextLoader.set(loader)) {
-        file.close();
-      } catch (RuntimeException e) {
-        throw ofStorage(e);
-      }
+      run(loader, () -> file.close());
     }
   }
 
@@ -141,5 +94,21 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
             ErrorCode.UNAVAILABLE,
             "The storage failed with %s. Nothing was published; run again.".formatted(thrown),
             thrown);
+  }
+
+  private static void run(ClassLoader loader, Runnable call) {
+    try (var unused = ContextLoader.set(loader)) {
+      call.run();
+    } catch (RuntimeException e) {
+      throw ofStorage(e);
+    }
+  }
+
+  private static <T> T call(ClassLoader loader, Supplier<T> call) {
+    try (var unused = ContextLoader.set(loader)) {
+      return call.get();
+    } catch (RuntimeException e) {
+      throw ofStorage(e);
+    }
   }
 }

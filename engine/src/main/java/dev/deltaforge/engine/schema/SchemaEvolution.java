@@ -192,17 +192,13 @@ final class SchemaEvolution {
                         || hasNamesAlikeButForCase(field.shape()));
   }
 
-  static boolean isOptional(Shape shape) {
-    return ascending(shape) instanceof Shape.Maybe;
-  }
-
   private static Optional<String> fieldProblem(Shape.Struct kept, Shape.Field field, String path) {
     String name = path.isEmpty() ? field.name() : path + "." + field.name();
     Optional<Shape> old = find(kept, field.name());
     if (old.isPresent()) {
       return problem(old.get(), field.shape(), name);
     }
-    return isOptional(field.shape()) ? Optional.empty() : Optional.of(mayBeAbsent(name));
+    return field.shape().mayBeAbsent() ? Optional.empty() : Optional.of(mayBeAbsent(name));
   }
 
   private static String mayBeAbsent(String path) {

@@ -46,8 +46,7 @@ final class StructConverter implements Converter {
     }
     int end = in.position();
     for (int i : refused) {
-      if (!SchemaEvolution.isOptional(sourceFields[i])
-          || source[starts[i]] != absentByte(sourceFields[i])) {
+      if (!sourceFields[i].mayBeAbsent() || source[starts[i]] != absentByte(sourceFields[i])) {
         return false;
       }
     }
@@ -62,7 +61,7 @@ final class StructConverter implements Converter {
   }
 
   private static Converter absent(Shape field) {
-    boolean mayBeAbsent = SchemaEvolution.isOptional(field);
+    boolean mayBeAbsent = field.mayBeAbsent();
     byte absent = absentByte(field);
     return (source, in, out) -> {
       out.writeByte(absent);

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.watch;
 
 import dev.deltaforge.api.graph.RowCopier;
+import dev.deltaforge.store.io.Daemons;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.Future;
@@ -28,7 +29,7 @@ final class Watchdog implements Runnable {
   private static final int MOST_INTERRUPTS = 10;
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-  static final ScheduledThreadPoolExecutor TIMER = newTimer();
+  static final ScheduledThreadPoolExecutor TIMER = Daemons.timer("deltaforge-watchdog");
 
   private final TaskMonitor monitor;
   private final TaskSupervisor supervisor;
@@ -110,20 +111,6 @@ final class Watchdog implements Runnable {
     if (charges.cpuNanos() > budgetNanos) {
       monitor.markOverBudget(position);
     }
-  }
-
-  private static ScheduledThreadPoolExecutor newTimer() {
-    ScheduledThreadPoolExecutor timer =
-        new ScheduledThreadPoolExecutor(
-            1,
-            work -> {
-              Thread thread = new Thread(work, "deltaforge-watchdog");
-              thread.setDaemon(true);
-              thread.setContextClassLoader(Watchdog.class.getClassLoader());
-              return thread;
-            });
-    timer.setRemoveOnCancelPolicy(true);
-    return timer;
   }
 
   /** What one record has cost since it was first seen. */

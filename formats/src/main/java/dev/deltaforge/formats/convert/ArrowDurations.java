@@ -45,7 +45,7 @@ final class ArrowDurations {
     count();
     for (Shape.Field declared : record.fields()) {
       if (declared.name().equalsIgnoreCase(member.name())) {
-        checkValue(member, ParquetValues.plain(declared.shape()), above + member.name());
+        checkValue(member, declared.shape().plain(), above + member.name());
       }
     }
   }

@@ -165,11 +165,7 @@ public final class Columns {
   /** Returns whether a column stands for two jobs' fields that have different types. */
   boolean hasSeveralTypes(String column, List<String> all) {
     return schema.currentReaders().size() > 1
-        && fieldsOf(column, all).stream()
-                .map(it -> ParquetValues.plain(it.shape()))
-                .distinct()
-                .count()
-            > 1;
+        && fieldsOf(column, all).stream().map(it -> it.shape().plain()).distinct().count() > 1;
   }
 
   private List<Shape.Field> fieldsOf(String column, List<String> all) {
@@ -207,13 +203,10 @@ public final class Columns {
     }
     if (!mayDelete(present)) {
       lacking =
-          absent.stream()
-              .filter(it -> !TextCells.isOptional(it.shape()))
-              .map(Shape.Field::name)
-              .toList();
+          absent.stream().filter(it -> !it.shape().mayBeAbsent()).map(Shape.Field::name).toList();
     }
     // A file that lacks a required column is refused at its first upsert, or has only deletes.
-    if (absent.stream().allMatch(field -> TextCells.isOptional(field.shape()))) {
+    if (absent.stream().allMatch(field -> field.shape().mayBeAbsent())) {
       for (Shape.Field field : absent) {
         warnOfMissing(field.name());
       }
@@ -254,7 +247,7 @@ public final class Columns {
       if (given.getValue() == null) {
         out.writeNull();
       } else if (TextCells.isVerbatim(given.getValue(), given.getKey().shape())
-          || (isInTable && ParquetValues.plain(given.getKey().shape()) == Shape.Scalar.BYTES)) {
+          || (isInTable && given.getKey().shape().plain() == Shape.Scalar.BYTES)) {
         // Even an empty one is a value, since writers have another name for none.
         out.writeString(given.getValue());
       } else {

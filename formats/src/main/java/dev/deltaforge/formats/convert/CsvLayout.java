@@ -137,7 +137,7 @@ final class CsvLayout {
             .anyMatch(
                 it ->
                     cells.get(it.position).isBlank()
-                        && !TextCells.isOptional(it.shape)
+                        && !it.shape.mayBeAbsent()
                         && !TextCells.isVerbatim("", it.shape));
   }
 

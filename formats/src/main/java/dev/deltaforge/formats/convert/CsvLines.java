@@ -170,7 +170,7 @@ public final class CsvLines extends Conversion {
         TextCells.write(numbers.read(cell, shape), shape, out);
       } else if (columns.isUndeclaredOrder(column.name())) {
         out.writeString(TextCells.isNoValue(cell.strip()) ? null : cell.strip());
-      } else if (TextCells.isOptional(shape) && TextCells.isVerbatim(cell, shape)) {
+      } else if (shape.mayBeAbsent() && TextCells.isVerbatim(cell, shape)) {
         out.writeString(quoting.isAbsent(cell, row.quoted().get(column.position())) ? null : cell);
       } else {
         TextCells.write(cell, shape, out);

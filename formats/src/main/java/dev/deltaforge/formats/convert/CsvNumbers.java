@@ -62,7 +62,7 @@ final class CsvNumbers {
   }
 
   static boolean isNumber(Shape declared) {
-    Shape shape = ParquetValues.plain(declared);
+    Shape shape = declared.plain();
     return WHOLE.contains(shape) || FRACTIONAL.contains(shape);
   }
 
@@ -73,7 +73,7 @@ final class CsvNumbers {
    */
   static void checkNotRounded(String cell, Shape declared, boolean isExact, Columns columns)
       throws IOException {
-    Shape shape = ParquetValues.plain(declared);
+    Shape shape = declared.plain();
     boolean isFloating = shape == Shape.Scalar.FLOAT || shape == Shape.Scalar.DOUBLE;
     if (isFloating || !(isExact || isWhole(declared)) || cell.indexOf('+') < 0) {
       return;
@@ -159,7 +159,7 @@ final class CsvNumbers {
   }
 
   private static boolean isWhole(Shape declared) {
-    return WHOLE.contains(ParquetValues.plain(declared));
+    return WHOLE.contains(declared.plain());
   }
 
   private static IOException grouped(String problem) {

@@ -57,7 +57,7 @@ final class ParquetColumn {
     stored = column.getPrimitiveType().getPrimitiveTypeName();
     meaning = column.getPrimitiveType().getLogicalTypeAnnotation();
     isOptional = shape instanceof Shape.Maybe;
-    scalar = (Scalar) ParquetValues.plain(shape);
+    scalar = (Scalar) shape.plain();
   }
 
   static boolean fits(Type column, Shape field) {

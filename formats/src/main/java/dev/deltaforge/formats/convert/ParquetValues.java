@@ -222,7 +222,7 @@ final class ParquetValues {
   private void reportMissing(GroupType group, Shape.Struct record) {
     if (compared.add(group)) {
       for (Shape.Field field : record.fields()) {
-        if (TextCells.isOptional(field.shape())
+        if (field.shape().mayBeAbsent()
             && group.getFields().stream()
                 .noneMatch(it -> it.getName().equalsIgnoreCase(field.name()))) {
           onMissing.accept(group.getName() + "." + field.name());
@@ -266,10 +266,10 @@ final class ParquetValues {
       Group entry = map.getGroup(0, i);
       out.writeStartObject();
       out.writeFieldName("key");
-      writeField(entry, 0, plain(wanted.key()), out);
+      writeField(entry, 0, wanted.key().plain(), out);
       if (entry.getType().getFieldCount() > 1) {
         out.writeFieldName("value");
-        writeField(entry, 1, plain(wanted.value()), out);
+        writeField(entry, 1, wanted.value().plain(), out);
       }
       out.writeEndObject();
     }
@@ -322,32 +322,25 @@ final class ParquetValues {
     if (record instanceof Shape.Struct struct) {
       for (Shape.Field field : struct.fields()) {
         if (field.name().equals(name)) {
-          return plain(field.shape());
+          return field.shape().plain();
         }
       }
       for (Shape.Field field : struct.fields()) {
         if (field.name().equalsIgnoreCase(name)) {
-          return plain(field.shape());
+          return field.shape().plain();
         }
       }
     }
-    return record instanceof Shape.MapOf map ? plain(map.value()) : UNDECLARED;
+    return record instanceof Shape.MapOf map ? map.value().plain() : UNDECLARED;
   }
 
   static Shape elementOf(Shape collection) {
     if (collection instanceof Shape.Many many) {
-      return plain(many.element());
+      return many.element().plain();
     } else if (collection instanceof Shape.SetOf set) {
-      return plain(set.element());
+      return set.element().plain();
     }
     return collection instanceof Shape.MapOf map ? map.entry() : UNDECLARED;
-  }
-
-  static Shape plain(Shape shape) {
-    if (shape instanceof Shape.Maybe maybe) {
-      return plain(maybe.value());
-    }
-    return shape instanceof Shape.Reversed reversed ? plain(reversed.value()) : shape;
   }
 
   /** Tells a list's middle level from an older list's element, by the format's own rules. */

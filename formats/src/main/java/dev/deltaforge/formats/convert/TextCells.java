@@ -46,9 +46,9 @@ final class TextCells {
   }
 
   static void write(String cell, Shape declared, JsonGenerator out) throws IOException {
-    Shape shape = ParquetValues.plain(declared);
+    Shape shape = declared.plain();
     if (isVerbatim(cell, declared)) {
-      out.writeString(cell.isEmpty() && isOptional(declared) ? null : cell);
+      out.writeString(cell.isEmpty() && declared.mayBeAbsent() ? null : cell);
       return;
     }
     String text = cell.strip();
@@ -85,15 +85,10 @@ final class TextCells {
 
   /** Returns whether a cell is text or Base64. Some words for no value are valid Base64 too. */
   static boolean isVerbatim(String cell, Shape declared) {
-    Shape shape = ParquetValues.plain(declared);
+    Shape shape = declared.plain();
     return shape == Shape.Scalar.STRING
         || (shape == Shape.Scalar.BYTES
-            && (cell.isEmpty() || !isOptional(declared) || !isNoValue(cell)));
-  }
-
-  static boolean isOptional(Shape shape) {
-    return (shape instanceof Shape.Reversed reversed ? reversed.value() : shape)
-        instanceof Shape.Maybe;
+            && (cell.isEmpty() || !declared.mayBeAbsent() || !isNoValue(cell)));
   }
 
   private static String isoDate(String text) {

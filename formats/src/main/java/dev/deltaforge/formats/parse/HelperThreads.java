@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.parse;
 
+import dev.deltaforge.store.io.Daemons;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,13 +21,7 @@ public final class HelperThreads implements AutoCloseable {
   private final int threads;
   private final Turns turns;
   private final Semaphore free;
-  private final ExecutorService pool =
-      Executors.newCachedThreadPool(
-          work -> {
-            Thread thread = new Thread(work, "ingest");
-            thread.setDaemon(true);
-            return thread;
-          });
+  private final ExecutorService pool = Executors.newCachedThreadPool(Daemons.named("ingest"));
 
   /** The caller counts as one of the threads. */
   public HelperThreads(int threads) {

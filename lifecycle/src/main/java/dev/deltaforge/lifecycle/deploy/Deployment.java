@@ -104,22 +104,7 @@ record Deployment(
   /** Returns this, with a region for each deployment that has none. */
   Deployment orInRegion(Region other) {
     List<Deployment> earlier = rollout.earlier.stream().map(it -> it.orInRegion(other)).toList();
-    return new Deployment(
-        origin,
-        deployedAtMillis,
-        className,
-        jars,
-        files,
-        Objects.requireNonNullElse(region, other),
-        inputs,
-        deleteMarkers,
-        orderFields,
-        caseSensitive,
-        replacesSurrogates,
-        hasChecks,
-        codes,
-        rollout.following(earlier),
-        binding);
+    return with(Objects.requireNonNullElse(region, other), codes, rollout.following(earlier));
   }
 
   /** An older release recorded no delete markers, so then only the usual one is known. */
@@ -170,46 +155,31 @@ record Deployment(
   }
 
   Deployment with(Rollout other) {
-    return with(other, binding);
+    return with(region, codes, other);
   }
 
-  private Deployment with(Rollout other, JobBinding bound) {
+  private Deployment with(Region newRegion, List<String> newCodes, Rollout newRollout) {
     return new Deployment(
         origin,
         deployedAtMillis,
         className,
         jars,
         files,
-        region,
+        newRegion,
         inputs,
         deleteMarkers,
         orderFields,
         caseSensitive,
         replacesSurrogates,
         hasChecks,
-        codes,
-        other,
-        bound);
+        newCodes,
+        newRollout,
+        binding);
   }
 
   /** Returns this without the list of codes, which only the newest deployment needs. */
   Deployment asEarlier() {
-    return new Deployment(
-        origin,
-        deployedAtMillis,
-        className,
-        jars,
-        files,
-        region,
-        inputs,
-        deleteMarkers,
-        orderFields,
-        caseSensitive,
-        replacesSurrogates,
-        hasChecks,
-        List.of(),
-        rollout,
-        binding);
+    return with(region, List.of(), rollout);
   }
 
   /** Returns this deployment and the earlier ones, newest first, each without earlier ones. */

@@ -190,10 +190,6 @@ public final class ServerUploads implements AutoCloseable {
         directory, WorkerPool.ofTerm(term, peers.linkSecret()), store, settings, large);
   }
 
-  public Roster roster() {
-    return roster;
-  }
-
   /** Returns the ingest processes, as parsers of files. */
   public List<ParseCall.Target> parsers() {
     return roster.urls().stream()

@@ -80,14 +80,7 @@ public final class UploadService implements BiConsumer<Link, Link.Question> {
   }
 
   /** The server, as one upload sees it. */
-  private static final class Forwarder implements Acceptor, UploadWait {
-    private final Link link;
-    private final long channel;
-
-    Forwarder(Link link, long channel) {
-      this.link = link;
-      this.channel = channel;
-    }
+  private record Forwarder(Link link, long channel) implements Acceptor, UploadWait {
 
     @Override
     public Ticket begin(String id) {

@@ -77,7 +77,7 @@ public final class Datagrams implements AutoCloseable {
     this.handler = handler;
     socket = new DatagramSocket(address);
     socket.setReceiveBufferSize(MOST_QUEUED * MOST_BYTES);
-    Daemons.named("datagrams").newThread(this::keepReceiving).start();
+    Daemons.start("datagrams", this::keepReceiving);
   }
 
   private static InetSocketAddress addressOf(String url) {

@@ -54,7 +54,7 @@ final class RecentVersion implements AutoCloseable {
   void keepFollowing() {
     lastWantedNanos = clock.getAsLong();
     if (!following.get() && !following.getAndSet(true)) {
-      Daemons.named("head-follower").newThread(this::follow).start();
+      Daemons.start("head-follower", this::follow);
     }
   }
 

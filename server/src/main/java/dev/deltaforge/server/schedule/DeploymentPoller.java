@@ -41,7 +41,7 @@ final class DeploymentPoller implements AutoCloseable {
     this.work = work;
     this.reporter = reporter;
     this.onCutover = onCutover;
-    Daemons.named("deployment-poller").newThread(this::keepPolling).start();
+    Daemons.start("deployment-poller", this::keepPolling);
   }
 
   @Override

@@ -29,7 +29,7 @@ public final class FollowerWarmer implements AutoCloseable {
     this.store = store;
     this.election = election;
     this.news = news;
-    Daemons.named("follower").newThread(this::follow).start();
+    Daemons.start("follower", this::follow);
   }
 
   @Override

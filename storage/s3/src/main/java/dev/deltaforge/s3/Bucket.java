@@ -2,6 +2,7 @@ package dev.deltaforge.s3;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.ParallelCalls;
 import java.util.List;
@@ -26,7 +27,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 record Bucket(S3Client client, String name, String root, FilePrefix files) {
   /** For requests that are made side by side. */
-  static final Executor THREADS = Executors.newCachedThreadPool(Bucket::newThread);
+  static final Executor THREADS = Executors.newCachedThreadPool(Daemons.detached("s3"));
 
   private static final Pattern URL = Pattern.compile("s3://([\\w.-]+)((?:/[^/]+)*)/*");
   private static final int REQUESTS_AT_ONCE = 32;
@@ -124,13 +125,5 @@ record Bucket(S3Client client, String name, String root, FilePrefix files) {
   /** Waits before a try that the SDK does not make by itself. */
   static void backOff(int triesSoFar) {
     LockSupport.parkNanos(Clients.BACKOFF.computeDelay(triesSoFar + 1).toNanos());
-  }
-
-  private static Thread newThread(Runnable work) {
-    Thread thread = new Thread(null, work, "s3", 0, /* inheritThreadLocals= */ false);
-    // Its maker's may be a job's, which it would keep in memory.
-    thread.setContextClassLoader(Bucket.class.getClassLoader());
-    thread.setDaemon(true);
-    return thread;
   }
 }

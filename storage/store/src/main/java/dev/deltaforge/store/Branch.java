@@ -4,6 +4,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Draft.DraftFolders;
 import dev.deltaforge.store.clean.LeaseReleaser;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.Register;
@@ -61,7 +62,7 @@ public final class Branch implements AutoCloseable {
   private final Version base;
   private final boolean isJoined;
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(Branch::daemon);
+      Executors.newSingleThreadScheduledExecutor(Daemons.named("deltaforge-branch-lease"));
   private volatile boolean closed;
   private volatile boolean isGivenUp;
   private volatile boolean lingers;
@@ -312,11 +313,5 @@ public final class Branch implements AutoCloseable {
     return new DeltaForgeException(
         ErrorCode.EXPIRED,
         "The shadow build's lease ran out, and clean-up took its files. Nothing is lost: it starts again.");
-  }
-
-  private static Thread daemon(Runnable work) {
-    Thread thread = new Thread(work, "deltaforge-branch-lease");
-    thread.setDaemon(true);
-    return thread;
   }
 }

@@ -314,8 +314,10 @@ final class StoreIntake implements Intake, AutoCloseable {
                 why));
   }
 
-  @Override
-  public boolean hasSkipped() {
+  /**
+   * Returns whether the input lacks records before the position, since an operator skipped them.
+   */
+  private boolean hasSkipped() {
     return mark(SkippedRollback.MARK).isPresent() || history().mayHaveUnmarkedSkip();
   }
 

@@ -43,7 +43,7 @@ final class Binding {
     for (Shape.Field field : input.keyShape().fields()) {
       LakeColumn column = columns.get(fields.names().indexOf(field.name()));
       require(
-          comparesAlike(column.scalar(), plain(field.shape())),
+          comparesAlike(column.scalar(), field.shape().plain()),
           "has the key '%s', whose column is of the type %s. A key must have its column's own type, which is not nested or floating-point",
           field.name(),
           column.type());
@@ -113,7 +113,7 @@ final class Binding {
   private void bind(LakeColumn column, String name, Shape declared, String path) {
     String earlier = names.put(column.id(), name);
     require(earlier == null, "has two fields for one column, '%s' and '%s'", earlier, path);
-    Shape shape = plain(declared);
+    Shape shape = declared.plain();
     List<LakeColumn> parts = column.parts();
     if (column.kind() == LakeColumn.Kind.STRUCT && shape instanceof Shape.Struct record) {
       record.fields().forEach(it -> bind(it, parts, path + "." + it.name()));
@@ -143,13 +143,6 @@ final class Binding {
           case STRING -> field == column || field instanceof Shape.Choice;
           default -> field == column;
         };
-  }
-
-  private static Shape plain(Shape shape) {
-    if (shape instanceof Shape.Maybe maybe) {
-      return plain(maybe.value());
-    }
-    return shape instanceof Shape.Reversed reversed ? plain(reversed.value()) : shape;
   }
 
   private void require(boolean holds, String problem, Object... details) {

@@ -28,16 +28,11 @@ public record SinkTable(String name, Shape.Struct shape, int keyFields, long gen
 
   /** Returns the type of a field's values, be the field optional or descending. */
   public static Shape typeOf(Shape field) {
-    if (field instanceof Shape.Maybe maybe) {
-      return typeOf(maybe.value());
-    }
-    return field instanceof Shape.Reversed reversed ? typeOf(reversed.value()) : field;
+    return field.plain();
   }
 
   /** Returns whether a field may be null. */
   public static boolean isOptional(Shape field) {
-    return field instanceof Shape.Reversed reversed
-        ? isOptional(reversed.value())
-        : field instanceof Shape.Maybe;
+    return field.mayBeAbsent();
   }
 }

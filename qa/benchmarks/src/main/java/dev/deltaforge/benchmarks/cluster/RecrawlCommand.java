@@ -12,6 +12,7 @@ import dev.deltaforge.corpus.Compression;
 import dev.deltaforge.corpus.Corpus;
 import dev.deltaforge.corpus.Load;
 import dev.deltaforge.corpus.Profile;
+import dev.deltaforge.corpus.SavedPages;
 import dev.deltaforge.corpus.Shard;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -72,7 +73,7 @@ public final class RecrawlCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Profile profile = saved == null ? Profile.WEB : Profile.copiesOf(saved);
+    Profile profile = saved == null ? Profile.WEB : SavedPages.profileOf(saved);
     List<Load> crawls = Load.parse(loads);
     var corpus = new Corpus(pages, seed, crawls, profile);
     files = Files.createTempDirectory("deltaforge-crawl");

@@ -6,6 +6,7 @@ import dev.deltaforge.corpus.Compression;
 import dev.deltaforge.corpus.Corpus;
 import dev.deltaforge.corpus.Load;
 import dev.deltaforge.corpus.Profile;
+import dev.deltaforge.corpus.SavedPages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,7 +81,7 @@ final class Setup {
   /** Returns the batches, which go under {@code scratch} unless they are to be kept. */
   Workload workload(String loads, Path scratch, int files, Compression compression)
       throws IOException {
-    Profile looks = html == null ? Profile.named(profile) : Profile.copiesOf(html);
+    Profile looks = html == null ? Profile.named(profile) : SavedPages.profileOf(html);
     Corpus corpus = new Corpus(pages(), seed(), Load.parse(loads), looks);
     Path folder = keptData == null ? scratch.resolve("batches") : keptData.toAbsolutePath();
     return new Workload(corpus, folder, files, compression);

@@ -1,9 +1,9 @@
 package dev.deltaforge.store.blob;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.zset.Checksums;
 import dev.deltaforge.zset.Digest;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * The end of a row whose body is in a blob file. What comes before it, such as the record's key and
@@ -102,10 +102,7 @@ public record BlobPointer(
   }
 
   static int checksum(byte[] row, int headEnd, byte[] body, int offset, int size) {
-    CRC32C crc = new CRC32C();
-    crc.update(row, 0, headEnd);
-    crc.update(body, offset, size);
-    return (int) crc.getValue();
+    return Checksums.of(row, headEnd, body, offset, size);
   }
 
   /** Completes a row that has its head and, if there is a patch, the difference. */

@@ -16,14 +16,7 @@ import java.util.NavigableMap;
  * Shortens the batch log, but first copies the receipts and refusals of its old entries into {@link
  * ArchivedIds}.
  */
-public final class IdSweep {
-  private final Storage storage;
-  private final StoreLogs logs;
-
-  public IdSweep(Storage storage, StoreLogs logs) {
-    this.storage = storage;
-    this.logs = logs;
-  }
+public record IdSweep(Storage storage, StoreLogs logs) {
 
   /** Archives and drops the entries whose uploads are gone, and returns the dead files of ids. */
   public List<String> garbage(RetentionState retentionState) {

@@ -2,6 +2,7 @@ package dev.deltaforge.store.io;
 
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -39,5 +40,25 @@ public final class Daemons {
             named(name));
     pool.allowCoreThreadTimeOut(true);
     return pool;
+  }
+
+  /**
+   * As {@link #named}, for threads that a job's thread may start, and that must not keep its
+   * classes in memory.
+   */
+  public static ThreadFactory detached(String name) {
+    return work -> {
+      Thread thread = new Thread(null, work, name, 0, /* inheritThreadLocals= */ false);
+      thread.setContextClassLoader(Daemons.class.getClassLoader());
+      thread.setDaemon(true);
+      return thread;
+    };
+  }
+
+  /** Returns a {@link #detached} timer that forgets a task as soon as it is cancelled. */
+  public static ScheduledThreadPoolExecutor timer(String name) {
+    var timer = new ScheduledThreadPoolExecutor(1, detached(name));
+    timer.setRemoveOnCancelPolicy(true);
+    return timer;
   }
 }

@@ -14,7 +14,7 @@ public final class ProgressDeadline implements AutoCloseable {
   /** Work is late if so many looks in a row find it where it was. */
   static final int LOOKS = 20;
 
-  private static final ScheduledThreadPoolExecutor TIMER = newTimer();
+  private static final ScheduledThreadPoolExecutor TIMER = Daemons.timer("deadlines");
 
   private final LongSupplier progress;
   private final Runnable onStall;
@@ -64,20 +64,5 @@ public final class ProgressDeadline implements AutoCloseable {
     } catch (OutOfMemoryError ignored) {
       // The next look tries again.
     }
-  }
-
-  private static ScheduledThreadPoolExecutor newTimer() {
-    var timer =
-        new ScheduledThreadPoolExecutor(
-            1,
-            work -> {
-              var thread = new Thread(null, work, "deadlines", 0, /* inheritThreadLocals= */ false);
-              // Its maker's may be a job's, which it would keep in memory.
-              thread.setContextClassLoader(ProgressDeadline.class.getClassLoader());
-              thread.setDaemon(true);
-              return thread;
-            });
-    timer.setRemoveOnCancelPolicy(true);
-    return timer;
   }
 }

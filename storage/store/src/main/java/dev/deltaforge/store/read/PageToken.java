@@ -5,10 +5,10 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.read.TableReader.RowQuery;
+import dev.deltaforge.zset.Checksums;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.zip.CRC32C;
 
 /**
  * Where a page ended: {@code skip} occurrences past the first row that is at least the anchor. It
@@ -62,9 +62,6 @@ record PageToken(long version, String versionId, int partition, long skip, byte[
     RowWriter asked = new RowWriter();
     asked.writeString(query.table());
     query.key().forEach(asked::writeString);
-    CRC32C crc = new CRC32C();
-    crc.update(asked.bytes(), 0, asked.length());
-    crc.update(bytes, 0, length);
-    return (int) crc.getValue();
+    return Checksums.of(asked.bytes(), asked.length(), bytes, 0, length);
   }
 }

@@ -85,15 +85,9 @@ public final class FieldText {
   /** Returns the names of the fields in which the bare word null means none. */
   public static List<String> optionalsIn(Shape.Struct key) {
     return key.fields().stream()
-        .filter(field -> isOptional(field.shape()))
+        .filter(field -> field.shape().mayBeAbsent())
         .map(Shape.Field::name)
         .toList();
-  }
-
-  private static boolean isOptional(Shape shape) {
-    return shape instanceof Shape.Reversed reversed
-        ? isOptional(reversed.value())
-        : shape instanceof Shape.Maybe;
   }
 
   private static void encodeElements(Shape element, JsonNode list, RowWriter out) {

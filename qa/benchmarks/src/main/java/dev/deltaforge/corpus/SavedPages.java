@@ -20,8 +20,11 @@ import java.util.zip.CRC32;
  * <p>A copy has its own site's host in place of the file's, so that internal links stay internal,
  * and a token of its own in a comment. A text edit adds or replaces a paragraph at the end of the
  * body, and a link edit does so with a link. A rewrite makes the page a copy of another file.
+ *
+ * <p>Only benchmarks use it, so it is not shipped. It shares the package of the generator that it
+ * extends.
  */
-final class SavedPages {
+public final class SavedPages {
   private static final Pattern LINKED_HOST = Pattern.compile("href=[\"']https?://([a-z0-9.-]+)");
 
   private final List<Original> originals = new ArrayList<>();
@@ -45,6 +48,12 @@ final class SavedPages {
   }
 
   private SavedPages() {}
+
+  /** Returns a profile of edited copies of the HTML files under a folder, which it reads now. */
+  public static Profile profileOf(Path folder) throws IOException {
+    SavedPages saved = read(folder);
+    return Profile.noisy("saved-" + saved.checksum(), saved::writer);
+  }
 
   static SavedPages read(Path folder) throws IOException {
     List<Path> files;
