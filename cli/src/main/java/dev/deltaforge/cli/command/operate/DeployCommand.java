@@ -85,15 +85,16 @@ public final class DeployCommand extends Subcommand {
       }
       JobCode code = deployer.deployTo(store);
       boolean changed = !code.identity().equals(store.head().job());
+      String name = job.bundle.sql().map(Object::toString).orElse(pipeline);
       if (waits && changed) {
-        return await(store, code, pipeline, deployer.number());
+        return await(store, code, name, deployer.number());
       }
       return report(
           new Deployed(code.className(), changed, null),
           () ->
               "Deployed %s. %s"
                   .formatted(
-                      job.bundle.sql().map(Object::toString).orElse(pipeline),
+                      name,
                       changed
                           ? "A server will now build it, or else the next run. See: deltaforge status "
                               + job.store
@@ -101,7 +102,7 @@ public final class DeployCommand extends Subcommand {
     }
   }
 
-  private int await(Store store, JobCode code, String pipeline, long number) {
+  private int await(Store store, JobCode code, String name, long number) {
     err().println("Waiting for the build of deployment " + number + ".");
     Optional<Hold> hold;
     try (ProgressLine line = new ProgressLine(err())) {
@@ -118,7 +119,7 @@ public final class DeployCommand extends Subcommand {
                             Hold.COMMAND,
                             Hold.COMMAND.replace(
                                 "TARGET", PoisonRecordException.quoted(job.store))))
-                .orElse("Deployed " + pipeline + ", which is now live."));
+                .orElse("Deployed " + name + ", which is now live."));
     return hold.map(Hold::waitsOnlyForReview).orElse(true) ? DONE : FAILED;
   }
 }
