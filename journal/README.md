@@ -2,7 +2,7 @@
 
 Each page records one decision: the problem, the options with their numbers, the choice, and the wrong guesses. Pages say what was known when they were written, and [the manual](../docs/README.md) says how things are now.
 
-These thirty decisions explain today's design.
+These decisions explain today's design.
 
 ## The engine
 
@@ -40,12 +40,14 @@ These thirty decisions explain today's design.
 
 - [A guard in the JDK refuses what a job has not declared](guard.md).
 - [State is kept by module, by what each one loaded](modules.md). Replaces [reuse](reuse.md) and [reuse with libraries](reuse-with-libraries.md).
+- [SQL is compiled to a job of modules](sql.md).
 - [A costly map's answers count as input](costly-maps.md).
 - [Jobs run in a process that can be ended](one-worker.md). Replaces [hostile records](hostile-records.md) and [resident workers](resident-workers.md).
 
 ## The cluster
 
 - [Use only Spark's public API, and put the rest in a plug-in](stock-spark.md).
+- [Small runs go to pairs of workers](worker-pairs.md). Replaces [the standby](standby.md) and [homes](spark-homes-and-cache.md).
 - [Elect the leader through the store](store-election.md). Replaces [ZooKeeper's election](server.md).
 - [No zone holds all replicas of anything](zones.md).
 

@@ -95,20 +95,20 @@
 - [The launcher](launcher.md)
 - [Zones](zones.md)
 - [No ordinary event costs data or hours](operating.md)
-- [The fixed cost of a stage on Spark](spark-exchange.md)
+- [The fixed cost of a stage on Spark](spark-exchange.md) †
 - [What a tick costs on a cluster](spark-tick.md)
-- [Homes, and the cache](spark-homes-and-cache.md)
+- [Homes, and the cache](spark-homes-and-cache.md) †
 - [Slow workers, lost workers, and full disks](spark-slow-workers.md)
 - [From 5 workers to 253](scale.md)
 - [Three misses on 253 workers](after-253.md)
 - [Why a wide build is slower for each worker](wide-builds.md)
 - [A build's shuffle over a grid](grid-shuffle.md)
 - [How wide a run is](width.md)
-- [A lost worker and a new leader: both were one cold lane](cold-workers.md)
+- [A lost worker and a new leader: both were one cold lane](cold-workers.md) †
 - [A damaged network: a failed fetch is a fact about one link](damaged-network.md)
-- [A new leader: four waits, one after another](new-leader.md)
+- [A new leader: four waits, one after another](new-leader.md) †
 - [Electing the leader through the store](store-election.md)
-- [A standby with warm executors](standby.md)
+- [A standby with warm executors](standby.md) †
 - [Resident workers](resident-workers.md) †
 - [One worker, in a process that can be ended](one-worker.md)
 - [Pairs of workers, in place of a standby](worker-pairs.md)

@@ -1,5 +1,7 @@
 # A lost worker and a new leader: both were one cold lane
 
+**Partly replaced** by [Pairs of workers, in place of a standby](worker-pairs.md).
+
 On [253 workers](after-253.md#on-253-workers-again) a worker lost mid-run cost 69 s, and a new leader's first run took 93 s. The limit is 60.
 We had blamed the dead DataNode for the first, and cold JVMs for the second. That run's own meters and stage times say otherwise.
 

@@ -29,7 +29,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: `batches` does not name a source's files, so finding the version to roll back to takes guessing. `source add` accepts a missing folder without a warning.
 - Not tried: many large uploads at once in an ingest process of 512 MB, since each now reserves 7 MiB.
 - Read: an Iceberg catalog that is restored more than about eight versions back names deleted metadata, and its tables must be dropped.
-- The README in the archive links to files that only a checkout has.
 - Read: beside a deployment's build, a run gets a quarter of the cores, and so takes over four times as long.
 - For each upload with revisits, the leader [scans a hash of every pending line](revisit-owners.md#what-stays-on-the-leader), and one process reads all keys of a snapshot that needs a check. `backup` runs on one machine.
 - A stalled upload gets 503 if its keys change and its markers' basis expires. Sending a page again does not repair its damaged kept body.

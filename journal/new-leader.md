@@ -1,5 +1,7 @@
 # A new leader: four waits, one after another
 
+**Partly replaced** by [Pairs of workers, in place of a standby](worker-pairs.md).
+
 When the leading server was killed in a run, the batch waited 52 s longer than usual on 994 workers, and 43 s on 253. The limit is 30 s.
 A new leader starts a new Spark application, so every executor is a new JVM on a machine with one core.
 

@@ -1,5 +1,7 @@
 # The fixed cost of a stage on Spark
 
+**Partly replaced** by [Pairs of workers, in place of a standby](worker-pairs.md).
+
 A tick on 250 workers is nine stages in sequence, each with a task of 20 to 300 ms on every worker that sends a
 few tiny blocks to every lane. So what a stage costs with nothing in it decides both freshness and core-seconds.
 The starting design had measured that cost for three exchanges: 0.9 s all-to-all against 0.65 s in two hops on 64

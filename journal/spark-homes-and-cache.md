@@ -1,5 +1,7 @@
 # Homes, and the cache
 
+**Partly replaced** by [Pairs of workers, in place of a standby](worker-pairs.md).
+
 A tick probes state at random, so it is fast only where that state is on the local disk. Workers come and go, and a
 lane is a range of partitions, so any change in the number of lanes shifts every range.
 

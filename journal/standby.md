@@ -1,5 +1,7 @@
 # A standby with warm executors
 
+**Replaced** by [Pairs of workers, in place of a standby](worker-pairs.md).
+
 A killed leader added 11 s to a tick on 16 workers, and 32 to 37 s on 1,000. [Most of that](new-leader.md) was new executors: they end with their driver, and a new JVM needs seconds to start and more to compile.
 
 | option | why, or why not |
