@@ -22,7 +22,7 @@ The changelog keeps only the steps that still apply. These notes are as they wer
 - The test kit refuses a deployable job object that may hold a fake. Pass `JobSetup.NONE.unguarded()` to run that very object.
 - A rollback that would bring back a damaged record is refused, and sending the record again no longer helps. Restore the file, or choose another version.
 - Each Kafka source stops until you remove it and add it again with `--option format=records` or `--option format=debezium`, which keeps its position. Drop `format=json`, `flattened`, `deferrable`, `replace.null.with.default` and `decimal.handling.mode`. Its user needs the right to describe the topic's configuration.
-- For Debezium, first give the connector and the table [all the required settings](../docs/guides/kafka.md#debezium), and add `--option settings=confirmed`. If a table was truncated without `skipped.operations=none`, submit a snapshot of the table.
+- For Debezium, first give the connector and the table [all the required settings](../docs/guides/debezium.md), and add `--option settings=confirmed`. If a table was truncated without `skipped.operations=none`, submit a snapshot of the table.
 - If Debezium's timestamps have no zone, add `--option time.zone=UTC` to read them as before. If its times fill numeric fields, add `--option time.unit=millis`, `micros` or `nanos`, as the stored records have them. A binary column no longer fills a `String` with Base64, so declare a `byte[]`.
 - Give the source of a compacted topic `--option delete.retention.ms=N`, the least value that the topic's setting ever has. If 0.3.0 was the last to read a compacted topic or one of Debezium's, use `source sync --reload`.
 - A job whose costly map has no label no longer runs. Add a label, and deploy with `--keep-answers NAME`. If several such maps share a name, label them under 0.3.1 first.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A table has a stored generated column, and all the settings that docs/guides/kafka.md asks for. Debezium's snapshot
+"""A table has a stored generated column, and the settings that docs/guides/debezium.md asks for. Debezium's snapshot
 has the column, and its later events leave it out. The source publishes null for each row that is inserted or updated.
 The control has a plain column. About 40 s."""
 from common import broken, verdict
