@@ -75,15 +75,19 @@ record Parallelism(Runner runner, Shards shards, long expectedBytes) {
         : WORK_A_BYTE.savedIn(state, work / pending.writtenBytes());
   }
 
-  /** Returns the parallelism with which to start on this many bytes of batches. */
-  static Parallelism first(Runner runner, int partitions, ModeChoice requested, long bytes) {
+  /**
+   * Returns the parallelism with which to start on this many bytes of work. What comparing costs
+   * depends on the {@code comparedBytes}, however much their changes may cause.
+   */
+  static Parallelism first(
+      Runner runner, int partitions, ModeChoice requested, long bytes, long comparedBytes) {
     if (requested.isFull()) {
       return of(runner, partitions, requested, bytes);
     }
     int toCompare =
         Math.max(
             runner.shardsOnPreferredWorkers(bytes, partitions),
-            runner.shards(bytes / COMPARING_SHARE, partitions));
+            runner.shards(Math.min(bytes, comparedBytes) / COMPARING_SHARE, partitions));
     // This may be the smaller number, because a big run has no shards for workers that are down.
     int toMapAll = runner.shards(bytes, partitions);
     return toCompare < toMapAll

@@ -86,7 +86,8 @@ public record Run(
         readsAll
             ? pending.bytes() + costsOf(base).kept().bytes()
             : Parallelism.forecastBytes(pending, base, runner.thresholds()) + leastWorkBytes(base);
-    Parallelism parallelism = Parallelism.first(runner, partitions(), requested, bytes);
+    long compared = readsAll ? bytes : pending.bytes() + leastWorkBytes(base);
+    Parallelism parallelism = Parallelism.first(runner, partitions(), requested, bytes, compared);
     return compute(
         base, pending, destination, new Launch(requested, parallelism, requested.isOpen(), 0));
   }
