@@ -52,6 +52,8 @@ public final class ClusterRunner implements Runner {
   private final Set<WorkerWorkflow> workflows = Collections.newSetFromMap(new WeakHashMap<>());
   private volatile boolean knowsAState;
   private boolean isClosed;
+  private State expected;
+  private List<Connection> told;
 
   /** Takes over the pool and the runner for large work. */
   public ClusterRunner(
@@ -60,7 +62,7 @@ public final class ClusterRunner implements Runner {
     this.store = store;
     this.settings = settings;
     this.large = large;
-    placement = new Placement(source, pool, store, settings);
+    placement = new Placement(source, pool, store, settings, this::tellHeirs);
   }
 
   /**
@@ -240,7 +242,20 @@ public final class ClusterRunner implements Runner {
     large.close();
   }
 
-  private void tellFiles(State state, Pairs pairs) {
+  /** A worker that is new, or back, should be warm by the next run. */
+  private synchronized void tellHeirs() {
+    if (expected != null && !heardOf(placement.view().pairs()).equals(told)) {
+      tellFiles(expected, placement.view().pairs());
+    }
+  }
+
+  private List<Connection> heardOf(Pairs pairs) {
+    return pairs.owners().stream().map(pool::to).filter(it -> it.link().framesHeard() > 0).toList();
+  }
+
+  private synchronized void tellFiles(State state, Pairs pairs) {
+    expected = state;
+    told = heardOf(pairs);
     if (pairs.shards() == 0) {
       return;
     }

@@ -36,7 +36,8 @@ final class Placement implements AutoCloseable {
   private volatile View view;
   private volatile Pairs recorded;
 
-  Placement(WorkerSource source, WorkerPool pool, Store store, SmallRuns settings) {
+  /** {@code chore} runs once a second, on the thread that looks after the workers. */
+  Placement(WorkerSource source, WorkerPool pool, Store store, SmallRuns settings, Runnable chore) {
     this.source = source;
     this.pool = pool;
     record = new PairsRecord(store.storage(), listsAll() ? Folders.PAIRS : Folders.EXECUTOR_PAIRS);
@@ -56,7 +57,7 @@ final class Placement implements AutoCloseable {
     }
     var unused =
         timer.scheduleWithFixedDelay(
-            this::tend, PERIOD.toMillis(), PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+            () -> tend(chore), PERIOD.toMillis(), PERIOD.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Looks again first while nothing depends on the pairs, since workers may still be coming. */
@@ -112,8 +113,9 @@ final class Placement implements AutoCloseable {
     return view;
   }
 
-  private void tend() {
+  private void tend(Runnable chore) {
     try {
+      chore.run();
       Pairs now;
       synchronized (this) {
         now = refresh().pairs;

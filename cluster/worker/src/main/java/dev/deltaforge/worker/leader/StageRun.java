@@ -345,6 +345,10 @@ final class StageRun<R extends Serializable> {
     if (task.shadow != null) {
       task.shadow.expectWithin(workflow, attempt.ageNanos() + LEAST_BEFORE_HEDGE.toNanos() / 4);
     }
+    // The task is sound, so the fault was theirs: a full disk, say.
+    task.failedOn.stream()
+        .filter(worker -> worker != attempt.worker)
+        .forEach(worker -> worker.standing().putOnProbation());
     pending.remove(shard);
 
     winnersByShard.put(shard, new WorkerWorkflow.Winner(done, attempt.worker, attempt.routes));

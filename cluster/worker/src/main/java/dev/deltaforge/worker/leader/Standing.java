@@ -6,9 +6,10 @@ import java.util.Map;
 
 /**
  * Whether a worker has kept up lately. One rule covers a new JVM, an empty cache, a slow disk and a
- * slow link: a worker that has come back, or was late twice in a short time, is on probation. Its
- * partner then runs its tasks, and it runs each as a <em>shadow</em>, which never counts. That
- * warms it, and about one run without a late shadow ends the probation. Thread-safe.
+ * slow link: a worker that has come back, was late twice in a short time, or failed where another
+ * succeeded, is on probation. Its partner then runs its tasks, and it runs each as a
+ * <em>shadow</em>, which never counts. That warms it, and about one run without a late shadow ends
+ * the probation. Thread-safe.
  */
 final class Standing {
   private static final int DEBT_OF_LATENESS = 4;

@@ -12,6 +12,7 @@ import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.worker.task.Messages;
 import dev.deltaforge.zset.io.FileIO;
 import java.io.IOException;
@@ -167,6 +168,24 @@ class WorkerWorkflowTest {
 
       run(workflow, 1, sent);
       assertThat(workflow.counts().speculated()).isPositive();
+    }
+  }
+
+  @Test
+  void aWorkerWhoseTasksFailCausesNoMoreRetries() {
+    during =
+        (task, context) -> {
+          if (context.files().equals(machines.get(0).files())) {
+            throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "No space left on device");
+          }
+        };
+
+    try (Workflow workflow = open()) {
+      long sent = run(workflow, 0, 0);
+      long retried = workflow.counts().retried();
+      run(workflow, 2, run(workflow, 1, sent));
+
+      assertThat(workflow.counts().retried()).isPositive().isEqualTo(retried);
     }
   }
 

@@ -11,6 +11,8 @@ import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.deploy.Jobs;
@@ -22,6 +24,7 @@ import dev.deltaforge.spark.runner.StandaloneIT.Words;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.worker.task.FileToCache;
+import java.io.File;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Files;
@@ -32,6 +35,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
+import org.apache.spark.util.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -75,8 +79,56 @@ class ExecutorWorkersIT {
     runner.expect(store.state(1));
 
     assertThat(files).hasSizeGreaterThanOrEqualTo(2 * WORKERS);
-    while (files.stream().anyMatch(file -> cluster.copies(store, file) < 2)) {
+    awaitCopies(files, 2);
+  }
+
+  @Test
+  void partnersFetchALostMachinesStateBeforeAnyRunAsksForIt() throws Exception {
+    List<FileToCache> files = build();
+    ProcessHandle lost = ProcessHandle.of(executorOfEachShard().get(0).process()).orElseThrow();
+
+    Standalone.signal("STOP", lost.parent().orElseThrow().pid());
+    Standalone.signal("STOP", lost.pid());
+    cluster.emptyCaches();
+    runner.expect(store.state(1));
+
+    awaitCopies(files, 1);
+    while (runner.workers().size() != WORKERS - 1) {
       Thread.sleep(100);
+    }
+  }
+
+  @Test
+  void anHeirWithAnEmptyDiskFetchesItsFilesBeforeAnyRunAsksForThem() throws Exception {
+    List<FileToCache> files = build();
+    Executor lost = executorOfEachShard().get(0);
+    runner.expect(store.state(1));
+    awaitCopies(files, 2);
+
+    Standalone.signal("STOP", lost.process());
+    Utils.deleteRecursively(new File(lost.cache()));
+    assertThat(files).anyMatch(file -> cluster.copies(store, file) < 2);
+    Standalone.signal("KILL", lost.process());
+
+    awaitCopies(files, 2);
+  }
+
+  private void awaitCopies(List<FileToCache> files, int least) throws InterruptedException {
+    while (files.stream().anyMatch(file -> cluster.copies(store, file) < least)) {
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
+  void aWorkerWhoseTasksKeepFailingGetsNoMore() {
+    try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, WORKERS)) {
+      Executor sick = workflow.run(namingStage(null)).get(0);
+
+      assertThat(workflow.run(namingStage(sick))).doesNotContain(sick);
+      long retried = workflow.counts().retried();
+      assertThat(workflow.run(namingStage(sick))).doesNotContain(sick);
+
+      assertThat(workflow.counts().retried()).isPositive().isEqualTo(retried);
     }
   }
 
@@ -111,9 +163,13 @@ class ExecutorWorkersIT {
 
   private List<Executor> executorOfEachShard() {
     try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, WORKERS)) {
-      var tasks = IntStream.range(0, WORKERS).mapToObj(Naming::new).toList();
-      return workflow.run(new Stage<>(0, "name", List.of(1), tasks));
+      return workflow.run(namingStage(null));
     }
+  }
+
+  private static Stage<Executor> namingStage(Executor sick) {
+    var tasks = IntStream.range(0, WORKERS).mapToObj(shard -> new Naming(shard, sick)).toList();
+    return new Stage<>(0, "name", List.of(1), tasks);
   }
 
   @Test
@@ -129,9 +185,10 @@ class ExecutorWorkersIT {
 
     assertThat(widestStage(job, "first", 20_000)).isEqualTo(WORKERS);
     assertThat(widestStage(job, "first", 20_020)).isOne();
-    assertThat(widestStage(job, "second", 20_000)).isEqualTo(WORKERS);
+    assertThat(widestStage(job, "second", 20_020)).isEqualTo(WORKERS);
+    assertThat(widestStage(job, "second", 20_040)).isOne();
     assertThat(runner.preferredWorkers()).hasSize(1);
-    assertThat(Lifecycle.engine(store, runner).verify(job, 3).ok()).isTrue();
+    assertThat(Lifecycle.engine(store, runner).verify(job, 4).ok()).isTrue();
   }
 
   @Test
@@ -244,14 +301,22 @@ class ExecutorWorkersIT {
     }
   }
 
-  private record Executor(long process, boolean isSparkTask) implements Serializable {}
+  private record Executor(long process, boolean isSparkTask, String cache)
+      implements Serializable {}
 
-  /** Names its executor. */
-  private record Naming(int shard) implements Task<Executor> {
+  /** Names its executor, unless that is the sick one. */
+  private record Naming(int shard, Executor sick) implements Task<Executor> {
     @Override
     public Executor run(TaskContext context) {
-      return new Executor(
-          ProcessHandle.current().pid(), org.apache.spark.TaskContext.get() != null);
+      var own =
+          new Executor(
+              ProcessHandle.current().pid(),
+              org.apache.spark.TaskContext.get() != null,
+              System.getenv("DELTAFORGE_CACHE_DIR"));
+      if (own.equals(sick)) {
+        throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "No space left on device");
+      }
+      return own;
     }
   }
 }

@@ -93,6 +93,10 @@ final class Standalone implements AutoCloseable {
     return sparkHome.resolve("tests.jar");
   }
 
+  static String hostOf(int worker) {
+    return "127.0.0." + (worker + 2);
+  }
+
   Path cacheOf(int worker) {
     return sparkHome.resolve("worker" + worker).resolve("cache");
   }
@@ -161,7 +165,7 @@ final class Standalone implements AutoCloseable {
     String[] arguments = {
       "--cores", "1", "--memory", "2g", "-d", sparkHome.resolve(name) + "", url()
     };
-    daemon(name, "127.0.0." + (worker + 2), "worker.Worker", arguments);
+    daemon(name, hostOf(worker), "worker.Worker", arguments);
   }
 
   private Process daemon(String name, String host, String main, String... arguments)

@@ -60,6 +60,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.deploy.DeployMessages.UnregisterApplication;
@@ -501,8 +502,25 @@ class StandaloneIT {
     }
   }
 
+  /** Each task waits a second for its host, so its retries return there. */
   @Test
   void anExecutorWhoseTasksKeepFailingGetsNoMore() {
+    SparkConf settings = cluster.applicationSettings().set("spark.locality.wait.node", "1s");
+    runner = new SparkRunner(cluster.url(), store, settings);
+    Runner placed = runner.placedBy((shard, shards) -> Optional.of(Standalone.hostOf(shard)));
+    try (Workflow workflow = placed.open(SyntheticWorkflow.NO_JOB, WORKERS)) {
+      String sick = workflow.run(namingStage("nobody")).get(0);
+
+      assertThat(workflow.run(namingStage(sick))).doesNotContain(sick);
+      long retried = workflow.counts().retried();
+      assertThat(workflow.run(namingStage(sick))).doesNotContain(sick);
+
+      assertThat(workflow.counts().retried()).isPositive().isEqualTo(retried);
+    }
+  }
+
+  @Test
+  void anExecutorsFailuresInSeveralStagesAddUp() {
     connect();
     try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, WORKERS)) {
       String sick = workflow.run(namingStage("nobody")).get(0);
