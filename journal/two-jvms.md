@@ -48,7 +48,7 @@ Where a cell has a share, servers with and without the change took each batch in
 | --- | --- | --- |
 | The parent's heap starts at 32 MB, and young generations get a quarter of the heap | peak memory after the ticks fell from 1.20 of `d0316ed3` to 0.93 | |
 | The parent's optimizing compiler waits 20 times as long | measured at 40 times: tick 1.02 to 1.00, day 0.93 to 0.91 | reads at rest ran at 0.94 of `d0316ed3`'s rate, and with `at_least` at 1.04. That includes the deeper stacks below |
-| Twice as many thin segments wait for a compaction | measured for all segments: tick 1.04 to 0.97 at a fan-in of 10, and 1.01 to 0.98 at 14 | in a simulation, the mean depth rose from under 8 to 9 |
+| Twice as many thin segments wait for a compaction | measured for all segments: tick 1.04 to 0.97 at a fan-in of 10, and 1.01 to 0.98 at 14 | in a simulation, the mean depth rose from under 8 to 9. It is 6.4 since they wait only on top of a thick one |
 | `ChannelDigest` multiplies the hashes of prefix and suffix, so a sender does not put a list's rows together | 0.9 s of a build | |
 | A prefix in long lists may be four times as frequent before it is spread | the spread rows' path fell by 2 s of a build, and the owners' work rose by about 1.5 | |
 | `MessageCodec` writes the engine's counters itself | 10 ms of a tick were in Java's serialization | |

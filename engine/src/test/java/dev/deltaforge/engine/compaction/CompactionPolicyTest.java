@@ -23,7 +23,7 @@ class CompactionPolicyTest {
       compacted += compactWhileIdle(store, bytes);
     }
 
-    assertThat(store.meanDepth()).isLessThan(10);
+    assertThat(store.meanDepth()).isLessThan(8);
     assertThat(compacted).isLessThan(6 * written);
     assertThat(store.diskBytes()).isLessThan(2 * fresh);
   }
