@@ -224,6 +224,39 @@ class StoreElectionIT {
     assertThat(terms).containsExactly("first", "second");
   }
 
+  /** The other store's successor has published nothing, and freezes sooner. */
+  @Test
+  void aServerThatLostTheLeadRetakesItSoonerFromASuccessorThatHasPublished() throws Exception {
+    Store.create(new LocalStorage(folder.resolve("other")), 2).close();
+    Node reluctant = new Node("reluctant", "other", "secret");
+    await(reluctant.election::leads);
+    Node barren = new Node("barren", "other", "secret");
+    handOver(reluctant, barren);
+    handOver(first, second);
+    second.election.published();
+    int before = first.statuses.get();
+    await(() -> first.statuses.get() > before + 1);
+
+    freeze(barren, reluctant);
+    Thread.sleep(2000);
+    freeze(second, first);
+
+    await(() -> first.election.leads() && reluctant.election.leads());
+    assertThat(terms).endsWith("barren", "second", "first", "reluctant");
+  }
+
+  private static void handOver(Node leader, Node follower) throws Exception {
+    await(() -> follower.election.isNextInLine() && leader.election.members().size() == 2);
+    leader.election.resign();
+    await(follower.election::leads);
+  }
+
+  private void freeze(Node leader, Node follower) {
+    leader.storageWorks = end;
+    leader.linkWorks = end;
+    follower.linkWorks = end;
+  }
+
   @Test
   void aLoneLeaderThatResignsLeadsAgainAndLeavesFewFiles() throws Exception {
     second.close();
