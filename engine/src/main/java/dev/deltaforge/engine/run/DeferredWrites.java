@@ -106,8 +106,7 @@ public final class DeferredWrites {
 
   /** Copies the block's segments into {@code files}, and returns the copies. */
   private static List<Addition> save(ShuffleBlock block, TaskFiles files) {
-    byte[] bytes = new byte[block.size()];
-    block.read(0, bytes, 0, bytes.length);
+    byte[] bytes = block.toArray();
     if (ByteBuffer.wrap(bytes).getInt(MARK.length) != checksum(bytes)) {
       throw new DeltaForgeException(
           ErrorCode.AUDIT_FAILED,

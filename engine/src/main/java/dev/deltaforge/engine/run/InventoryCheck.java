@@ -84,7 +84,7 @@ public final class InventoryCheck {
     store.checkLogs();
     InputStores.checkSchemas(store);
     phases.checkCodeIn(store);
-    inventory = store.inventory();
+    inventory = store.requiredFiles();
   }
 
   /** Reads the newest version, or the part of its state that {@code wanted} leaves. */

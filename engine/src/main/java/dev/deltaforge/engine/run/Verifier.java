@@ -86,7 +86,7 @@ public record Verifier(Store store, Run run, Phases phases) {
                   .toList();
             });
     Set<String> needed =
-        found.isEmpty() ? Set.of() : store.atHead(head -> store.inventory().files());
+        found.isEmpty() ? Set.of() : store.atHead(head -> store.requiredFiles().files());
     return found.stream()
         .filter(it -> needed.contains(it.path()) || it.path().endsWith(Folders.MANIFEST))
         .map(Throwable::getMessage)

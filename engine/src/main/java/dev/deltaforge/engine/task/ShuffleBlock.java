@@ -7,6 +7,13 @@ public interface ShuffleBlock {
   /** Copies {@code length} bytes from {@code position}. Thread-safe. */
   void read(int position, byte[] into, int offset, int length);
 
+  /** Returns a copy of all its bytes. */
+  default byte[] toArray() {
+    byte[] bytes = new byte[size()];
+    read(0, bytes, 0, bytes.length);
+    return bytes;
+  }
+
   /** Returns a block of these very bytes. */
   static ShuffleBlock of(byte[] bytes) {
     return new ShuffleBlock() {

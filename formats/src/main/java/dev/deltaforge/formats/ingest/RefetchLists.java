@@ -9,6 +9,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Submitted.Refetch;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.zset.io.OpenFile;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
@@ -119,11 +120,7 @@ public record RefetchLists(Storage storage, String batchId) {
   }
 
   private Saved read(String path, int size) {
-    byte[] list = new byte[size];
-    try (var file = storage.open(path)) {
-      file.read(0, list, 0, size);
-    }
-    return WIRE.read(list, Saved.class);
+    return WIRE.read(OpenFile.readStart(storage, path, size), Saved.class);
   }
 
   private String pathOf(long day, String kind, int number) {

@@ -114,17 +114,7 @@ final class RevisitGuard implements Precondition {
    * Returns a precondition that keeps {@link #refetch} true up to the commit, and refuses nothing.
    */
   Precondition listingOnly() {
-    return new Precondition() {
-      @Override
-      public void check() {
-        catchUp();
-      }
-
-      @Override
-      public boolean holdsAfter(long logged, List<Batch> sameEntry) {
-        return RevisitGuard.this.holdsAfter(logged, sameEntry);
-      }
-    };
+    return Precondition.of(this::catchUp, this::holdsAfter);
   }
 
   synchronized boolean hasJudged() {

@@ -96,12 +96,7 @@ public final class UploadReadAhead extends BulkStream {
   /** Returns, piece by piece, what has been gathered and is unread or retained. */
   public Stream<byte[]> peek() {
     return Stream.concat(Stream.ofNullable(retained).flatMap(List::stream), waiting.stream())
-        .map(
-            piece -> {
-              byte[] bytes = new byte[piece.block().size()];
-              piece.block().read(0, bytes, 0, bytes.length);
-              return bytes;
-            });
+        .map(piece -> piece.block().toArray());
   }
 
   @Override

@@ -79,7 +79,15 @@ class InboxRetryTest extends SiteTest {
     site.submit("first");
     Path file = site.file("store/inbox/late", Site.page(1, "late"));
 
-    Limits limits = Limits.ofThisProcess().withBacklog(1);
+    Limits usual = Limits.ofThisProcess();
+    Limits limits =
+        new Limits(
+            1,
+            usual.runBatches(),
+            usual.runBytesPerCore(),
+            usual.listedBatches(),
+            usual.manifestItems(),
+            usual.parts());
     try (Store store = Store.open(new LocalStorage(site.folder.resolve("store")), limits);
         Ingest ingest = new Ingest(store, site.job, 1)) {
       assertThatThrownBy(() -> ingest.submit(MONDAY, List.of(file)))

@@ -86,15 +86,12 @@ record UncommittedFolder(String path, String set, List<Segment> segments) {
 
   /** A file that is missing or damaged has none. */
   private static byte[] bytesOf(Storage storage, String path) {
-    byte[] contents = new byte[Math.toIntExact(storage.size(path).orElse(0))];
-    if (contents.length > 0) {
-      try (OpenFile file = storage.open(path)) {
-        file.read(0, contents, 0, contents.length);
-      } catch (DamagedFileException e) {
-        return new byte[0];
-      }
+    int size = Math.toIntExact(storage.size(path).orElse(0));
+    try {
+      return size == 0 ? new byte[0] : OpenFile.readStart(storage, path, size);
+    } catch (DamagedFileException e) {
+      return new byte[0];
     }
-    return contents;
   }
 
   private static Optional<UncommittedFolder> read(Storage storage, String path) {

@@ -112,7 +112,7 @@ public final class FileRepair {
   }
 
   private Set<String> needed() {
-    return store.atHead(head -> store.inventory().files());
+    return store.atHead(head -> store.requiredFiles().files());
   }
 
   private boolean isOutOfReach(String file) {

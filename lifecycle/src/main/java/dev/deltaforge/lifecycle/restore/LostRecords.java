@@ -40,7 +40,10 @@ public record LostRecords(Store store, Set<String> lost) {
       return own;
     }
     Set<String> needed = new HashSet<>();
-    store.inventory().pending().forEach(it -> needed.addAll(Part.endsOfFiles(it.parts()).keySet()));
+    store
+        .requiredFiles()
+        .pending()
+        .forEach(it -> needed.addAll(Part.endsOfFiles(it.parts()).keySet()));
     newest().sets().values().forEach(set -> set.forEach(segment -> needed.add(segment.file())));
     return lost.stream().filter(it -> needed.contains(it) && !Folders.isDerived(it)).findFirst();
   }

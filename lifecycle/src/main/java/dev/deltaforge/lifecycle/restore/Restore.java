@@ -319,7 +319,7 @@ public record Restore(Store backup, String location) {
   /** The manifests that list the files may themselves have to come from the backup. */
   private Set<String> neededBy(Store old, Set<String> hidden) {
     Store view = old.withFilesFrom(backup, Set.of(), hidden::contains);
-    Set<String> needed = view.atHead(head -> view.inventory().files());
+    Set<String> needed = view.atHead(head -> view.requiredFiles().files());
     needed.addAll(backedUp(Folders.JOBS));
     return needed;
   }

@@ -59,13 +59,13 @@ final class Candidacy {
   private final WriteProbe writes;
   private volatile boolean wantsListing = true;
   private volatile boolean hasFailed;
-  private final Timer inStep = new Timer();
-  private final Timer inWork = new Timer();
-  private final Timer sinceListing = new Timer();
-  private final Timer sinceOutage = new Timer();
-  private final Timer sinceAnswer = new Timer();
-  private final Timer sinceChallenge = new Timer();
-  private final Timer sinceVacancy = new Timer();
+  private final Stopwatch inStep = new Stopwatch();
+  private final Stopwatch inWork = new Stopwatch();
+  private final Stopwatch sinceListing = new Stopwatch();
+  private final Stopwatch sinceOutage = new Stopwatch();
+  private final Stopwatch sinceAnswer = new Stopwatch();
+  private final Stopwatch sinceChallenge = new Stopwatch();
+  private final Stopwatch sinceVacancy = new Stopwatch();
 
   /** The term that the last two timers are about. */
   private long watchedTerm;

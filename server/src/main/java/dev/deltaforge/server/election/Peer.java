@@ -42,7 +42,7 @@ final class Peer implements AutoCloseable {
   }
 
   void start(PeerChannel channel, Supplier<PeerStatus> own) {
-    Loop.start(
+    RepeatingThread.start(
         "peer",
         () -> !closed,
         () -> {

@@ -52,7 +52,7 @@ public final class StoreElection implements Election {
   private final AtomicInteger uploads = new AtomicInteger();
   private final AtomicInteger queued = new AtomicInteger();
   private final AtomicLong news = new AtomicLong();
-  private final Timer isolation = new Timer();
+  private final Stopwatch isolation = new Stopwatch();
   private long sequence;
   private volatile Member self;
   private volatile Candidacy candidacy;
@@ -79,13 +79,13 @@ public final class StoreElection implements Election {
     channel.open(transport);
     channel.serve(Peer.TOPIC, PeerStatus.class, this::exchange);
     channel.serve(RequestForwarder.TOPIC, Call.class, this::execute);
-    stepping = Loop.start("election", () -> !hasWithdrawn, this::step);
+    stepping = RepeatingThread.start("election", () -> !hasWithdrawn, this::step);
   }
 
   @Override
   public JsonNode ask(LeaderRequest request) {
     Call call = forwarder.open(request);
-    var withoutLeader = new Timer();
+    var withoutLeader = new Stopwatch();
     try {
       while (!closed) {
         try {

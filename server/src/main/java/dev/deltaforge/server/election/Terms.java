@@ -18,7 +18,7 @@ final class Terms implements AutoCloseable {
 
   private final Supplier<Leader> leaders;
   private final Runnable onChange;
-  private final Timer sinceLoss = new Timer();
+  private final Stopwatch sinceLoss = new Stopwatch();
   private volatile long current;
   private volatile Own own = new Own(0, Optional.empty());
   private boolean closed;

@@ -18,7 +18,7 @@ final class WriteProbe {
 
   private final Runnable write;
   private final AtomicBoolean isUnderWay = new AtomicBoolean();
-  private final Timer sinceAnswer = new Timer();
+  private final Stopwatch sinceAnswer = new Stopwatch();
   private volatile boolean isOverdue;
 
   WriteProbe(Runnable write) {

@@ -194,7 +194,7 @@ class LateRequestsTest {
         target, backup, copy -> assertThat(Store.open(target).clean(1).pathsDeleted()).isZero());
 
     Store restored = Store.open(target);
-    assertThat(restored.inventory().files()).allMatch(file -> target.size(file).isPresent());
+    assertThat(restored.requiredFiles().files()).allMatch(file -> target.size(file).isPresent());
     assertThat(restored.clean(1).versionsExpired()).isPositive();
   }
 

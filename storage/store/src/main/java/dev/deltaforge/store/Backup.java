@@ -112,7 +112,7 @@ record Backup(
     try (BatchLog unused = earlier.batches()) {
       Store restored = new Store(target, earlier, clock);
       fences.addAll(new RestoreFence(restored).raise());
-      return restored.inventory().files();
+      return restored.requiredFiles().files();
     }
   }
 
@@ -213,7 +213,7 @@ record Backup(
   }
 
   private void publish(FolderCopier copier) {
-    withCopy(it -> it.inventory().requirePresent());
+    withCopy(it -> it.requiredFiles().requirePresent());
     StoreCheck.run(target, copy.open());
     if (copier.inUse().isPresent()) {
       copy.prepareToReplace();

@@ -53,10 +53,6 @@ public record Limits(
         Math.max(Math.max(LEAST_BACKLOG, fitting), Math.max(backlog, 2 * runBatches)));
   }
 
-  public Limits withBacklog(long batches) {
-    return new Limits(batches, runBatches, runBytesPerCore, listedBatches, manifestItems, parts);
-  }
-
   /** Returns the most bytes of records in a run on so many cores. */
   public long runBytes(int cores) {
     return (long) ((double) runBytesPerCore * cores);

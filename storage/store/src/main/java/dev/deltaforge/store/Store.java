@@ -482,7 +482,7 @@ public final class Store implements AutoCloseable {
   }
 
   /** Returns what the store needs now. */
-  public RequiredFiles inventory() {
+  public RequiredFiles requiredFiles() {
     return atHead(head -> new RequiredFiles(this, logs, head));
   }
 
@@ -680,20 +680,19 @@ public final class Store implements AutoCloseable {
 
   /** Copies the store to an empty directory while it is in use, and returns the copy's head. */
   public Version copyTo(Storage target) {
-    return backupTo(target).make();
+    return copyTo(target, copy -> {});
   }
 
   /** As {@link #copyTo(Storage)}, but the copy becomes a store only if {@code check} returns. */
   public Version copyTo(Storage target, Consumer<Store> check) {
-    return new Backup(this, logs, target, new CopiedLogs(target), clock, check, Optional.empty())
-        .make();
+    return backupTo(target, check, Optional.empty()).make();
   }
 
   /** As {@link #copyTo(Storage, Consumer)}, with other partitions. Returns the version copied. */
   public Version copyTo(Storage target, Consumer<Store> check, Repartitioning change) {
     boolean differs = !logs.metadata().withPartitions(change.partitions()).equals(logs.metadata());
     Optional<Repartitioning> needed = Optional.of(change).filter(any -> differs);
-    return new Backup(this, logs, target, new CopiedLogs(target), clock, check, needed).make();
+    return backupTo(target, check, needed).make();
   }
 
   /**
@@ -703,8 +702,7 @@ public final class Store implements AutoCloseable {
    * @param backup this store, or the backup that makes it whole
    */
   public Version restoreTo(Storage target, Store backup, Consumer<Store> check) {
-    return new Backup(this, logs, target, new CopiedLogs(target), clock, check, Optional.empty())
-        .restore(backup.markOfRestore());
+    return backupTo(target, check, Optional.empty()).restore(backup.markOfRestore());
   }
 
   /** Returns whether {@link #restoreTo} made this store, with that backup. */
@@ -728,9 +726,8 @@ public final class Store implements AutoCloseable {
     return new Store(overlay, StoreLogs.open(overlay), clock);
   }
 
-  Backup backupTo(Storage target) {
-    return new Backup(
-        this, logs, target, new CopiedLogs(target), clock, copy -> {}, Optional.empty());
+  Backup backupTo(Storage target, Consumer<Store> check, Optional<Repartitioning> change) {
+    return new Backup(this, logs, target, new CopiedLogs(target), clock, check, change);
   }
 
   @Override

@@ -29,7 +29,17 @@ class BacklogTest extends OnAnyDisk {
 
   @Test
   void aFullBacklogKeepsOutOnlyNewLines() {
-    Store store = Store.open(disk.connect(), Limits.ofThisProcess().withBacklog(2));
+    Limits usual = Limits.ofThisProcess();
+    Store store =
+        Store.open(
+            disk.connect(),
+            new Limits(
+                2,
+                usual.runBatches(),
+                usual.runBytesPerCore(),
+                usual.listedBatches(),
+                usual.manifestItems(),
+                usual.parts()));
     Fixtures.advance(store, "first", 1);
     submit(store, "a");
     submit(store, "b");

@@ -29,6 +29,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -266,7 +267,7 @@ class BackupTest extends OnAnyDisk {
     Store source = Store.create(new LocalStorage(folder.resolve("store")), 1);
     advance(source, "old", 2);
     Storage target = new LocalStorage(folder.resolve("copy"));
-    Backup backup = source.backupTo(target);
+    Backup backup = source.backupTo(target, unchecked -> {}, Optional.empty());
 
     backup.copyPinned(backup.begin());
 
@@ -426,7 +427,7 @@ class BackupTest extends OnAnyDisk {
    */
   private static void copy(Store source, Disk target, boolean pinned) {
     if (pinned) {
-      Backup backup = source.backupTo(target.connect());
+      Backup backup = source.backupTo(target.connect(), unchecked -> {}, Optional.empty());
       backup.copyPinned(backup.begin());
     } else {
       source.copyTo(target.connect());

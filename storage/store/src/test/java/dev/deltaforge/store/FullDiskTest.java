@@ -86,7 +86,7 @@ class FullDiskTest {
 
   @Test
   void aRestoredStoreHasAReserveBeforeItsFirstCleanUp(@TempDir Path copy) {
-    store.backupTo(new LocalStorage(copy)).make();
+    store.backupTo(new LocalStorage(copy), unchecked -> {}, Optional.empty()).make();
 
     assertThat(copy.resolve("logs/reserve")).isNotEmptyFile();
   }
@@ -157,7 +157,9 @@ class FullDiskTest {
 
   @Test
   void aRepeatedRestoreThatFillsTheDiskLetsCleanUpIn(@TempDir Path other) {
-    store.backupTo(new LocalStorage(other.resolve("backup"))).make();
+    store
+        .backupTo(new LocalStorage(other.resolve("backup")), unchecked -> {}, Optional.empty())
+        .make();
     Store backup = Store.open(new LocalStorage(other.resolve("backup")));
     Path target = other.resolve("restored");
     backup.restoreTo(new LocalStorage(target), backup, copy -> {});

@@ -17,6 +17,7 @@ import dev.deltaforge.store.metadata.VersionLog;
 import dev.deltaforge.zset.Segment;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,7 +129,8 @@ class FullVersionsTest extends OnAnyDisk {
       Store writer = fastClock ? openLater(fork) : Store.open(fork.connect());
       FaultyStorage copier = fork.connect();
       Disk spare = newDisk(step);
-      Backup backup = Store.open(copier).backupTo(spare.connect());
+      Backup backup =
+          Store.open(copier).backupTo(spare.connect(), unchecked -> {}, Optional.empty());
       copier
           .faults()
           .pauseAt(

@@ -30,7 +30,7 @@ class KeptBasesTest {
   void aBackupEndsBeforeAMarkerWhoseBasisItHasNotCopied() {
     advance(store, "b", 2);
     Storage target = new Disk(1).connect();
-    Backup backup = store.backupTo(target);
+    Backup backup = store.backupTo(target, unchecked -> {}, Optional.empty());
     backup.begin();
     Predicate<String> goOnOnce =
         path -> {
@@ -51,7 +51,7 @@ class KeptBasesTest {
   private void submitMarker(String id, long basis) {
     try (Upload upload = store.upload()) {
       Part part = Fixtures.part(store, upload, id);
-      var markers = new Part.Markers(basis, 1, 0);
+      var markers = new Part.Markers(basis, 1, 0, 0, 0);
       upload.accept(
           Fixtures.batch(id, new Part(part.index(), part.bodies(), 0, null, null, markers)));
     }

@@ -76,7 +76,7 @@ class ManifestsTest extends OnAnyDisk {
     assertFails(ErrorCode.DAMAGED_FILE, () -> store.copyTo(newDisk(2).connect()));
     assertThat(disk.files().keySet()).containsAll(files);
     Store mended = cold.withFilesFrom(Store.open(spare.connect()), List.of(), folder -> false);
-    assertThat(mended.inventory().files()).containsAll(files);
+    assertThat(mended.requiredFiles().files()).containsAll(files);
   }
 
   @Test

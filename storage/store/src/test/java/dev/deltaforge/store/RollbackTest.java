@@ -259,7 +259,7 @@ class RollbackTest {
   void rollbacksDuringABackupDoNotMakeItWalkTheUploadsAgain() {
     advance(store, "b", 2);
     Storage target = new Disk(1).connect();
-    Backup backup = store.backupTo(target);
+    Backup backup = store.backupTo(target, unchecked -> {}, Optional.empty());
     backup.begin();
     List<String> walked = new ArrayList<>();
     Predicate<String> rollBackThrice =

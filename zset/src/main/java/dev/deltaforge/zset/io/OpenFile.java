@@ -26,4 +26,13 @@ public interface OpenFile extends AutoCloseable {
 
   @Override
   void close();
+
+  /** Returns a file's first bytes, which for a small file of known size are all of it. */
+  static byte[] readStart(FileIO files, String path, int length) {
+    byte[] bytes = new byte[length];
+    try (OpenFile file = files.open(path)) {
+      file.read(0, bytes, 0, length);
+    }
+    return bytes;
+  }
 }

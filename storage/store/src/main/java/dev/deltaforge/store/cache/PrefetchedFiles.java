@@ -80,17 +80,11 @@ final class PrefetchedFiles implements FileIO {
   /** Returns null if unfinished reads have used up the budget. */
   private byte[] load(String path, int length) {
     try {
-      return loadingBytes.addAndGet(length) <= budgetBytes ? readStart(path, length) : null;
+      return loadingBytes.addAndGet(length) <= budgetBytes
+          ? OpenFile.readStart(store, path, length)
+          : null;
     } finally {
       loadingBytes.addAndGet(-length);
-    }
-  }
-
-  private byte[] readStart(String path, int length) {
-    try (OpenFile file = store.open(path)) {
-      byte[] bytes = new byte[length];
-      file.read(0, bytes, 0, length);
-      return bytes;
     }
   }
 

@@ -2,6 +2,7 @@ package dev.deltaforge.store.metadata;
 
 import dev.deltaforge.store.model.Batch;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /**
  * What must be true at a batch's place in the log. It is checked at leisure before the batch is
@@ -9,16 +10,7 @@ import java.util.List;
  */
 public interface Precondition {
   /** Holds at any place. */
-  Precondition NONE =
-      new Precondition() {
-        @Override
-        public void check() {}
-
-        @Override
-        public boolean holdsAfter(long logged, List<Batch> sameEntry) {
-          return true;
-        }
-      };
+  Precondition NONE = of(() -> {}, (logged, sameEntry) -> true);
 
   /** Judges the batch as if it came next, and throws if it must be refused. */
   void check();
@@ -31,43 +23,45 @@ public interface Precondition {
 
   /** Returns the same condition, which runs an action whenever its {@link #check} throws. */
   default Precondition whenRefusing(Runnable action) {
-    Precondition condition = this;
-    return condition == NONE
+    return this == NONE
         ? NONE
-        : new Precondition() {
-          @Override
-          public void check() {
-            try {
-              condition.check();
-            } catch (RuntimeException e) {
-              action.run();
-              throw e;
-            }
-          }
-
-          @Override
-          public boolean holdsAfter(long logged, List<Batch> sameEntry) {
-            return condition.holdsAfter(logged, sameEntry);
-          }
-        };
+        : of(
+            () -> {
+              try {
+                check();
+              } catch (RuntimeException e) {
+                action.run();
+                throw e;
+              }
+            },
+            this::holdsAfter);
   }
 
   /** Returns the condition that this one and the other both hold. */
   default Precondition and(Precondition other) {
-    Precondition first = this;
-    return first == NONE
+    return this == NONE
         ? other
-        : new Precondition() {
-          @Override
-          public void check() {
-            first.check();
-            other.check();
-          }
+        : of(
+            () -> {
+              check();
+              other.check();
+            },
+            (logged, sameEntry) ->
+                holdsAfter(logged, sameEntry) && other.holdsAfter(logged, sameEntry));
+  }
 
-          @Override
-          public boolean holdsAfter(long logged, List<Batch> sameEntry) {
-            return first.holdsAfter(logged, sameEntry) && other.holdsAfter(logged, sameEntry);
-          }
-        };
+  /** Makes one of its two methods. */
+  static Precondition of(Runnable check, BiPredicate<Long, List<Batch>> holdsAfter) {
+    return new Precondition() {
+      @Override
+      public void check() {
+        check.run();
+      }
+
+      @Override
+      public boolean holdsAfter(long logged, List<Batch> sameEntry) {
+        return holdsAfter.test(logged, sameEntry);
+      }
+    };
   }
 }

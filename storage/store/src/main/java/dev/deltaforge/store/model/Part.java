@@ -45,11 +45,7 @@ public record Part(
       long bytes,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int noise,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long function)
-      implements Serializable {
-    public Markers(long basis, int count, long bytes) {
-      this(basis, count, bytes, 0, 0);
-    }
-  }
+      implements Serializable {}
 
   /**
    * Bytes as their producer wrote them: so many, from {@code start} on, of a file somewhere under

@@ -5,6 +5,7 @@ import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.zset.Segment;
+import dev.deltaforge.zset.io.OpenFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,14 +37,8 @@ public record Candidate(long base, List<Table> tables, Map<String, List<Segment>
   /** Returns nothing once clean-up has taken the file. */
   public static Optional<Candidate> read(Storage storage, String path) {
     return storage.size(path).stream()
-        .mapToObj(
-            size -> {
-              byte[] json = new byte[Math.toIntExact(size)];
-              try (var file = storage.open(path)) {
-                file.read(0, json, 0, json.length);
-              }
-              return SavedJson.read(json, Candidate.class);
-            })
+        .mapToObj(size -> OpenFile.readStart(storage, path, Math.toIntExact(size)))
+        .map(json -> SavedJson.read(json, Candidate.class))
         .findAny();
   }
 }

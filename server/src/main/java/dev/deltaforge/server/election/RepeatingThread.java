@@ -8,14 +8,14 @@ import java.util.function.BooleanSupplier;
 /**
  * A daemon thread that repeats one step, whatever fails. A job may even fill the heap for a while.
  */
-public final class Loop {
+public final class RepeatingThread {
   private static final Duration AFTER_A_FAILURE = Duration.ofMillis(200);
 
   public interface Step {
     void run() throws InterruptedException;
   }
 
-  private Loop() {}
+  private RepeatingThread() {}
 
   public static Thread start(String name, BooleanSupplier goesOn, Step step) {
     return Daemons.start(name, () -> repeat(goesOn, step));

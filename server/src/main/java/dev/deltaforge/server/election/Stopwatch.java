@@ -6,7 +6,7 @@ import java.util.OptionalLong;
 /**
  * The time since an event, if there has been one. Setting the clock does not move it. Thread-safe.
  */
-public final class Timer {
+public final class Stopwatch {
   private volatile OptionalLong startNanos = OptionalLong.empty();
 
   public void restart() {
