@@ -141,7 +141,7 @@
 - [Revisits on the keys' owners](revisit-owners.md)
 - [Noisy pages and a lost zone on 30 machines](noisy-on-thirty.md)
 - [Resident workers on 250 machines](resident-on-250.md)
-- [Resident workers on 1,000 machines](resident-on-1000.md)
+- [Resident workers on 500 machines](resident-on-500.md)
 
 ## Speed
 
