@@ -69,8 +69,8 @@ public final class TableOwners {
         call -> {
           Lookup it = WIRE.read(call, Lookup.class);
           return reader.apply(
-              new RowQuery(
-                  it.table, it.key, OptionalLong.of(it.version), Optional.empty(), it.limit));
+              new RowQuery(it.table, it.key, OptionalLong.empty(), Optional.empty(), it.limit)
+                  .at(it.version));
         });
   }
 

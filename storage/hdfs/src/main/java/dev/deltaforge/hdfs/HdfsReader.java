@@ -92,6 +92,12 @@ final class HdfsReader implements OpenFile {
     }
   }
 
+  /** A read past this costs two calls to the NameNode, of which one is journalled. */
+  @Override
+  public long knownEnd() {
+    return in.length();
+  }
+
   @Override
   public void close() {
     try {

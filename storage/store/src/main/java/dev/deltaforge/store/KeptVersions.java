@@ -44,8 +44,8 @@ public final class KeptVersions {
     return find(number, logs.versions()::version);
   }
 
-  /** As {@link #version}, for a caller that checks by itself that the version is kept. */
-  Version published(long number) {
+  /** Returns a version that may just have expired, for a caller that checks that if it matters. */
+  public Version published(long number) {
     requirePublished(number);
     return entryFor(number, number, logs.versions()::version);
   }

@@ -8,6 +8,13 @@ public interface OpenFile extends AutoCloseable {
   void read(long position, byte[] into, int offset, int length);
 
   /**
+   * Returns where a read ahead should stop, if it costs nothing to know. The file may be longer.
+   */
+  default long knownEnd() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
    * Reports that bytes read here failed their checksum.
    *
    * @return whether they came from a copy which is now dropped, so that another read may do better

@@ -111,12 +111,12 @@ final class CachedFile implements OpenFile {
     long start = position - before;
     int needed = before + length;
     byte[] pages = new byte[needed + Math.floorMod(-needed, PAGE_BYTES)];
-    int size = pages.length;
     OpenFile file = original();
+    int size = (int) Math.max(needed, Math.min(pages.length, file.knownEnd() - start));
     try {
       file.read(start, pages, 0, size);
     } catch (DamagedFileException e) {
-      // The file ends within the last page. If it ends sooner still, this read says so.
+      // The file may end within the last page. If it ends sooner still, this read says so.
       size = needed;
       file.read(start, pages, 0, size);
     }

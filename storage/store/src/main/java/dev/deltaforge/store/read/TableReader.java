@@ -98,8 +98,9 @@ public final class TableReader implements AutoCloseable {
   }
 
   /**
-   * As {@link #rows}, but it never waits for a file. It returns nothing unless the query names the
-   * newest version, and asks for a few rows under a key whose blocks are all in memory.
+   * As {@link #rows}, but it never waits for a file. It returns nothing unless the query is {@link
+   * #isOfNewest of the newest version}, and asks for a few rows under a key whose blocks are all in
+   * memory.
    */
   public Optional<Page> rowsInMemory(RowQuery query) {
     VersionTables tables = versions.getIfPresent(query.version().orElse(-1));
@@ -168,9 +169,10 @@ public final class TableReader implements AutoCloseable {
         : Optional.empty();
   }
 
-  /** Returns whether the query names the newest version that this process knows. Never blocks. */
+  /** Returns whether the query's version is the newest known, or was just now. Never blocks. */
   public boolean isOfNewest(RowQuery query) {
-    return query.version().isPresent() && !store.kept().isSuperseded(query.version().getAsLong());
+    return query.isRecent()
+        || (query.version().isPresent() && !store.kept().isSuperseded(query.version().getAsLong()));
   }
 
   /** Returns a table's changes, unread. Fails at once if the table or a version is not there. */
@@ -230,7 +232,9 @@ public final class TableReader implements AutoCloseable {
   }
 
   private Version versionOf(RowQuery query, Optional<PageToken> after) {
-    if (after.isEmpty()) {
+    if (query.isRecent()) {
+      return store.kept().published(query.version().getAsLong());
+    } else if (after.isEmpty()) {
       return query.version().isEmpty() ? store.head() : store.version(query.version().getAsLong());
     }
     if (query.version().orElse(after.get().version()) != after.get().version()) {
@@ -360,12 +364,24 @@ public final class TableReader implements AutoCloseable {
    * @param version by default that of {@code after}, or else the latest
    * @param after the {@link Page#next} of the page before, for the same table and key
    * @param limit the most rows to return. A page of large rows may end sooner
+   * @param isRecent whether a server has just chosen or checked the version. The storage is then
+   *     asked whether it has expired only if a file is missing
    */
   public record RowQuery(
-      String table, List<String> key, OptionalLong version, Optional<String> after, int limit) {
-    /** Returns the same query of this version. */
+      String table,
+      List<String> key,
+      OptionalLong version,
+      Optional<String> after,
+      int limit,
+      boolean isRecent) {
+    public RowQuery(
+        String table, List<String> key, OptionalLong version, Optional<String> after, int limit) {
+      this(table, key, version, after, limit, false);
+    }
+
+    /** Returns the first page of the same query, of a version that is recent. */
     public RowQuery at(long number) {
-      return new RowQuery(table, key, OptionalLong.of(number), after, limit);
+      return new RowQuery(table, key, OptionalLong.of(number), Optional.empty(), limit, true);
     }
   }
 }

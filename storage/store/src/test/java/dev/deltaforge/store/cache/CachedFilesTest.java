@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -58,6 +59,37 @@ class CachedFilesTest {
     assertThat(read(process(), "a", 0, CONTENT.length)).isEqualTo(CONTENT);
     assertThat(remote.opened).isEmpty();
     assertThat(read(remote, "a", 0, CONTENT.length)).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void theLastPageIsFetchedOnceAndOnlyUpToAKnownEnd() {
+    List<Long> ends = new ArrayList<>();
+    OpenFile original =
+        new OpenFile() {
+          @Override
+          public void read(long position, byte[] into, int offset, int length) {
+            ends.add(position + length);
+            System.arraycopy(CONTENT, (int) position, into, offset, length);
+          }
+
+          @Override
+          public long knownEnd() {
+            return CONTENT.length;
+          }
+
+          @Override
+          public void close() {}
+        };
+    byte[] bytes = new byte[2];
+
+    try (var file =
+        new CachedFile(new CacheFolder(cache, 100 * MIB), "a", () -> original, () -> {})) {
+      file.read(CONTENT.length - 2, bytes, 0, 1);
+      file.read(CONTENT.length - 1, bytes, 1, 1);
+    }
+
+    assertThat(bytes).isEqualTo(Arrays.copyOfRange(CONTENT, CONTENT.length - 2, CONTENT.length));
+    assertThat(ends).containsExactly((long) CONTENT.length);
   }
 
   @Test

@@ -263,7 +263,8 @@ class RowsTest {
   void memoryGivesTheSamePageOrNone() {
     publishChanges(3);
     long head = publisher.store.head().number();
-    RowQuery query = query(Optional.empty(), 1000, "site3").at(head);
+    var query =
+        new RowQuery(TABLE, List.of("site3"), OptionalLong.of(head), Optional.empty(), 1000);
     assertThat(tables.rowsInMemory(query)).isEmpty();
 
     tables.rows(query);
@@ -273,6 +274,26 @@ class RowsTest {
 
     publishChanges(1);
     assertThat(tables.rowsInMemory(query)).as("it may have expired").isEmpty();
+    assertThat(tables.rowsInMemory(query.at(page.version())).orElseThrow().json())
+        .as("a server stays with it while it fetches the next")
+        .isEqualTo(page.json());
+  }
+
+  @Test
+  void aRecentVersionHasExpiredOnlyForAReaderThatMissesAFile() {
+    publishChanges(2);
+    var named = new RowQuery(TABLE, List.of("site3"), OptionalLong.of(2), Optional.empty(), 99);
+    byte[] rows = tables.rows(named).json();
+    publisher.fullRun(Visit.class, 2, Map.of(new Visit("a", 1, ""), 1L));
+    publisher.store.clean(1);
+
+    assertThat(tables.rows(named.at(2)).json()).isEqualTo(rows);
+    assertThatThrownBy(() -> tables.rows(named))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+    try (var cold = new TableReader(publisher.store)) {
+      assertThatThrownBy(() -> cold.rows(named.at(2)))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+    }
   }
 
   @Test
