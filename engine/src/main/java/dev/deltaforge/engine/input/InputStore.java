@@ -89,10 +89,12 @@ public final class InputStore {
     }
 
     BlobReader bodiesOf(InputLayout input, String set, SegmentReader reader) {
-      return new BlobReader(
-          reader,
-          blobsBySet.getOrDefault(set, List.of()),
-          RecordDecoder.namer(input.name(), input.keyShape()));
+      var bodies =
+          new BlobReader(
+              reader,
+              blobsBySet.getOrDefault(set, List.of()),
+              RecordDecoder.namer(input.name(), input.keyShape()));
+      return isChecked ? bodies.trusting(dictionary) : bodies;
     }
   }
 

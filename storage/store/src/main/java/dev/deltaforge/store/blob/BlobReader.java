@@ -56,6 +56,12 @@ public final class BlobReader {
     files.forEach(file -> byId.put(file.id(), file));
   }
 
+  /** Takes the leader's word that the store has this, so that not every task reads the one file. */
+  public BlobReader trusting(BlobDictionary checked) {
+    inStore.add(checked);
+    return this;
+  }
+
   /** Makes {@code record} the stored row with its body inline, and returns it. */
   public RowWriter read(byte[] row, int length, RowWriter record) {
     if (!BlobPointer.isIn(row, length)) {
