@@ -29,12 +29,14 @@ final class SetUpProgress {
   /** Returns whether it has been since the last call, which is to be about a second ago. */
   boolean wasAtWork() {
     long own = cpuNanosOf(thread);
+    // A thread that was given up may loop for ever, but its classes are tainted.
     long helpers =
         JobPools.threads().stream()
             .filter(
                 it ->
                     it instanceof ForkJoinWorkerThread
-                        || it.getContextClassLoader() instanceof JobClasses)
+                        || (it.getContextClassLoader() instanceof JobClasses classes
+                            && !classes.isTainted()))
             .mapToLong(SetUpProgress::cpuNanosOf)
             .sum();
     // The sum falls when a helper ends.
