@@ -15,8 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("long")
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class KilledProcessIT {
-  private static final int KILLED = 137;
-
   @TempDir Path folder;
 
   @Test
@@ -33,18 +31,20 @@ class KilledProcessIT {
                         .formatted(id, id.length() > 1 ? "halts" : "fine"));
     Cli.run("submit", store, Files.write(folder.resolve("a.jsonl"), lines.toList())).succeeded();
 
-    for (int deaths = 0; deaths < 3; deaths++) {
-      assertThat(run(store, "fail").code()).isEqualTo(KILLED);
+    // The second run tries it anew, since the machine may have been repaired.
+    for (int runs = 0; runs < 2; runs++) {
+      Cli.Result failure = run(store, "fail");
+      failure.failed(1, "at key culprit: the process died");
+      assertThat(deathsIn(failure)).isEqualTo(3);
     }
-    run(store, "fail").failed(1, "at key culprit: the process died");
 
-    // The machine may have been repaired since.
-    assertThat(run(store, "fail").code()).isEqualTo(KILLED);
-    run(store, "fail").failed(1, "at key culprit: the process died");
-
-    assertThat(run(store, "quarantine").code()).isEqualTo(KILLED);
-    run(store, "quarantine").succeeded();
+    // It must fail once more after the others have been mapped.
+    assertThat(deathsIn(run(store, "quarantine").succeeded())).isEqualTo(2 * 3);
     assertThat(Cli.json("quarantined", store).findValuesAsText("id")).containsExactly("culprit");
+  }
+
+  private static long deathsIn(Cli.Result run) {
+    return run.err().lines().filter(line -> line.endsWith("halting")).count();
   }
 
   private Cli.Result run(Path store, String onPoison) throws IOException, InterruptedException {
