@@ -2,11 +2,14 @@ package dev.deltaforge.lifecycle.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.store.Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -287,9 +291,37 @@ class RandomDeploymentsTest {
       refusal = refusalBy(trial, batch);
     }
     String expected = refusalBy(control, batch);
+    if (refusal.contains("would undo") && expected.isEmpty()) {
+      checkRefusalOfAnEqualRecord(batch);
+      return;
+    }
     assertThat(refusal.isEmpty())
         .as("%s%s after %s", refusal, expected, steps)
         .isEqualTo(expected.isEmpty());
+  }
+
+  /**
+   * A snapshot's late line passes only if it has the fingerprint of its key's record. Fingerprints
+   * cover the fields of waiting jobs too, so an equal record of another schema version does not.
+   */
+  private void checkRefusalOfAnEqualRecord(Consumer<ChangingStore> snapshot) {
+    Throwable refusal = catchThrowable(() -> snapshot.accept(trial.batches));
+    assertThat(refusal).hasMessageContaining(": 1 of them");
+    String key =
+        refusal.getCause().getMessage().replaceAll(".* the key (\\w+) at .*", "{'id':'$1',");
+    List<String> rows = new ArrayList<>();
+    for (Site site : List.of(control, trial)) {
+      site.process.publish(Mode.AUTO);
+      site.batches.table().stream().filter(row -> row.startsWith(key)).forEach(rows::add);
+      site.batches.submit(Submission.fresh().withKind(Submission.Kind.CONFIRMED_RESET), ANCHOR);
+    }
+    assertThat(rows).as("%s", steps).hasSize(2).containsOnly(rows.get(0));
+    assertThat(schemaVersionOf(trial)).isGreaterThan(schemaVersionOf(control));
+  }
+
+  private static int schemaVersionOf(Site site) {
+    Store store = site.process.store;
+    return Schemas.in(store).of(Jobs.current(store).input(Optional.of("rows"))).number();
   }
 
   private static String refusalBy(Site site, Consumer<ChangingStore> batch) {
