@@ -83,6 +83,36 @@ class OwnSparkIT {
     }
   }
 
+  /** With the default settings, the refresh runs on the workers inside their executors. */
+  @ParameterizedTest
+  @MethodSource("releases")
+  void aSmallRefreshRunsInTheirExecutors(String release) throws Exception {
+    try (TeamCluster team = new TeamCluster(folder.resolve("small-" + release))) {
+      String url = team.startStandalone(useSpark(release), hdfs.hadoopConf);
+      Path events = Files.createDirectory(folder.resolve("events-" + release));
+      use(
+          team,
+          "spark.deltaforge.eventLog true",
+          "spark.eventLog.compress false",
+          "spark.eventLog.rolling.enabled false",
+          "spark.eventLog.dir " + events.toUri());
+      String store = "hdfs://team/stores/small-" + release;
+      Crawl.init(product, store);
+      product.run("submit", store, crawl.build()).json();
+      product.run("run", store, "--spark", url).json();
+      long ofTheBuild = countIn(events, "SparkListenerJobStart");
+      product.run("submit", store, crawl.changes()).json();
+
+      JsonNode refresh = product.run("run", store, "--spark", url, "--mode=incremental").json();
+
+      assertThat(countIn(events, "SparkListenerApplicationStart")).isEqualTo(2);
+      assertThat(countIn(events, "SparkListenerJobStart")).isPositive().isEqualTo(ofTheBuild);
+      assertThat(refresh.get("mode").asText()).isEqualTo("incremental");
+      assertThat(product.run("verify", store, "--spark", url).json().get("tables"))
+          .isEqualTo(crawl.tables());
+    }
+  }
+
   /** No Spark has the libraries for this, or our client of HDFS. */
   @ParameterizedTest
   @CsvSource({"4.0.5, true", "4.3.0, false"})
@@ -198,8 +228,9 @@ class OwnSparkIT {
   void noClassClashesWithTheirsAndEveryCallLinks(String release) throws Exception {
     Path theirs = TeamCluster.spark(release).resolve("jars");
     try (Linkage linkage = new Linkage(product.lib("shaded"), theirs)) {
-      List<String> missing =
-          linkage.missingFor(name -> name.matches("dev/deltaforge/(?!shuffle/|launcher/).*"));
+      // ZonePlacement runs only in the launcher's NameNodes.
+      String onTheirJars = "dev/deltaforge/(?!shuffle/|launcher/|hdfs/ZonePlacement).*";
+      List<String> missing = linkage.missingFor(name -> name.matches(onTheirJars));
 
       assertThat(linkage.clashes).as("Rename or leave these out in dist/shaded/pom.xml").isEmpty();
       // BlobDictionary does without this one.
@@ -240,6 +271,16 @@ class OwnSparkIT {
 
     assertThat(refused.exitCode()).isNotZero();
     assertThat(refused.err()).contains("has no Spark 4");
+  }
+
+  private static long countIn(Path eventLogs, String event) throws IOException {
+    long count = 0;
+    try (Stream<Path> files = Files.list(eventLogs)) {
+      for (Path log : files.filter(it -> !it.toString().endsWith(".crc")).toList()) {
+        count += Files.readAllLines(log).stream().filter(line -> line.contains(event)).count();
+      }
+    }
+    return count;
   }
 
   private static List<String> linesIn(Path export) throws IOException {
