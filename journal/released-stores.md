@@ -24,3 +24,21 @@ About 110 places named an earlier release. Those that imitated one, or only impr
 
 Most of the rest are defaults for absent fields in immutable entries. A migration could end those only by rewriting kept versions, pending batches and archived ids, and an old backup would need it before it could be read.
 So `FormatUpgrade` remains the one step that changes an old store, and lies with the logs that it guards. An `upgrade` command in a module of its own was sketched and not built: it would have had about as many lines as it replaced.
+
+## Upgrading from 0.3.1 as a user
+
+The fixtures hold stores, but no programs, clusters or habits. So before 0.4.0 the real 0.3.1 was built, and its manual was tried on the new build, from both archives and without root.
+
+| tried | result |
+| --- | --- |
+| its 31 examples of the API and of types | give the rows that it shows |
+| its other Java snippets, its example jobs and its sample sink | compile |
+| its Python client and that client's tests, against a new server | pass. It takes the new error `SEALED` for an outage, and tries another server |
+| every option of every command, every route and parameter, and every public signature of the API, the client and the test kit | 9 options and 4 parameters are gone, and `call` is required. Each has a step in the changelog. The other removals were never in the manual |
+| a server with a folder source, sinks to PostgreSQL and Iceberg, and a pending batch, whose upgrade was killed 18 times at growing delays | all four tables equal a new store's, also in both sinks. Seven kills came before the first write |
+| a launcher's cluster on one machine with pending batches, also with `ingest = ""` | starts on its old disks, and verifies |
+| such a cluster of six workers, given three zones at its upgrade | every old block lay in three zones at the first look |
+
+The last row corrected a guess. A draft of the changelog said to run `cluster balance` after adding zones, but that command moves blocks only by how full the disks are. It is the NameNode that spreads them, as it starts.
+
+Not tried: a cluster of several machines, YARN or Kubernetes, a store on S3, and kills beside Kafka or OpenSearch.
