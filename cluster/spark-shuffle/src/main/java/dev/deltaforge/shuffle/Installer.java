@@ -1,7 +1,6 @@
 package dev.deltaforge.shuffle;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.spark.spi.ShufflePlugin;
 import org.apache.spark.SparkConf;
 
@@ -32,13 +31,11 @@ public final class Installer implements ShufflePlugin {
   }
 
   static void requireFit(String sparkVersion) {
-    if (!sparkVersion.startsWith(RELEASE + ".")) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
+    Usage.require(
+        sparkVersion.startsWith(RELEASE + "."),
+        """
           The shuffle plug-in works only on Spark %s, and this is Spark %s. Nothing was started. \
           Set spark.deltaforge.shufflePlugin=false to use Spark's own shuffle."""
-              .formatted(RELEASE, sparkVersion));
-    }
+            .formatted(RELEASE, sparkVersion));
   }
 }

@@ -2,8 +2,7 @@ package dev.deltaforge.postgres;
 
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.sink.SinkTable;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -27,12 +26,10 @@ record Column(String name, String type, boolean isOptional) {
 
   static List<Column> of(SinkTable table) {
     for (Shape.Field field : table.shape().fields()) {
-      if (RESERVED.contains(field.name())) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            "PostgreSQL reserves the name of the field '%s' of table '%s'. Rename it with @Named, or leave it out with --fields."
-                .formatted(field.name(), table.name()));
-      }
+      Usage.require(
+          !RESERVED.contains(field.name()),
+          "PostgreSQL reserves the name of the field '%s' of table '%s'. Rename it with @Named, or leave it out with --fields."
+              .formatted(field.name(), table.name()));
     }
     return table.shape().fields().stream()
         .map(

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.protocol.ConnectorSpec;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -261,12 +262,10 @@ final class Database implements AutoCloseable {
   }
 
   static String quote(String name) {
-    if (name.getBytes(UTF_8).length > LONGEST_NAME_BYTES) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "PostgreSQL would cut the name '%s' to %d bytes. Use a shorter one."
-              .formatted(name, LONGEST_NAME_BYTES));
-    }
+    Usage.require(
+        name.getBytes(UTF_8).length <= LONGEST_NAME_BYTES,
+        "PostgreSQL would cut the name '%s' to %d bytes. Use a shorter one."
+            .formatted(name, LONGEST_NAME_BYTES));
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 

@@ -5,6 +5,7 @@ import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.SinkProvider;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.protocol.ConnectorSpec;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -39,14 +40,12 @@ public final class PostgresProvider implements SinkProvider {
 
   @Override
   public void check(ConnectorSpec spec) {
-    if (!new Driver().acceptsURL(spec.url()) || spec.url().matches("[^?]*@.*")) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "Write the sink's URL as jdbc:postgresql://HOST:PORT/DATABASE?user=USER.");
-    }
-    if (!spec.options().getOrDefault(INSTANTS, "exact").matches("exact|cut")) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "The option 'instants' is exact or cut.");
-    }
+    Usage.require(
+        new Driver().acceptsURL(spec.url()) && !spec.url().matches("[^?]*@.*"),
+        "Write the sink's URL as jdbc:postgresql://HOST:PORT/DATABASE?user=USER.");
+    Usage.require(
+        spec.options().getOrDefault(INSTANTS, "exact").matches("exact|cut"),
+        "The option 'instants' is exact or cut.");
     Driver.parseURL(spec.url(), null)
         .forEach(
             (name, value) -> {

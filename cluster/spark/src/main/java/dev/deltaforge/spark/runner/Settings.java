@@ -8,6 +8,7 @@ import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.guard.Guard;
 import dev.deltaforge.lifecycle.Lifecycle;
@@ -158,12 +159,10 @@ final class Settings {
 
   static OptionalInt fixedWorkers(SparkConf conf) {
     String count = conf.get("spark.deltaforge.preferredWorkers");
-    if (!count.matches("auto|[1-9]\\d{0,5}")) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "spark.deltaforge.preferredWorkers must be 'auto' or a number of workers, not '%s'."
-              .formatted(count));
-    }
+    Usage.require(
+        count.matches("auto|[1-9]\\d{0,5}"),
+        "spark.deltaforge.preferredWorkers must be 'auto' or a number of workers, not '%s'."
+            .formatted(count));
     return count.equals("auto") ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(count));
   }
 
@@ -197,12 +196,10 @@ final class Settings {
       return Optional.empty();
     }
     Optional<ShufflePlugin> plugin = ServiceLoader.load(ShufflePlugin.class).findFirst();
-    if (plugin.isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "%s is on, but deltaforge-spark-shuffle is not on the class path. Add it, or set that to false."
-              .formatted(SHUFFLE_PLUGIN));
-    }
+    Usage.require(
+        plugin.isPresent(),
+        "%s is on, but deltaforge-spark-shuffle is not on the class path. Add it, or set that to false."
+            .formatted(SHUFFLE_PLUGIN));
     return plugin;
   }
 

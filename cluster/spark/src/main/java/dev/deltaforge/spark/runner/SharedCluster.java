@@ -2,6 +2,7 @@ package dev.deltaforge.spark.runner;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Usage;
 import java.time.Duration;
 import java.util.Optional;
 import org.apache.spark.SparkConf;
@@ -27,11 +28,9 @@ record SharedCluster(int mostExecutors, Duration idle) {
   /** Completes the settings of an application on that master. */
   static void configure(SparkConf conf, String masterUrl) {
     boolean hasContainers = masterUrl.equals("yarn") || masterUrl.startsWith("k8s://");
-    if (masterUrl.equals("yarn") && System.getenv().getOrDefault("SPARK_HOME", "").isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "--spark %s needs that cluster's own Spark. Set SPARK_HOME to it.".formatted(masterUrl));
-    }
+    Usage.require(
+        !masterUrl.equals("yarn") || !System.getenv().getOrDefault("SPARK_HOME", "").isEmpty(),
+        "--spark %s needs that cluster's own Spark. Set SPARK_HOME to it.".formatted(masterUrl));
     if (hasContainers || conf.getBoolean(DYNAMIC, false)) {
       conf.setIfMissing(MOST, conf.get("spark.dynamicAllocation.maxExecutors", "100"));
     }

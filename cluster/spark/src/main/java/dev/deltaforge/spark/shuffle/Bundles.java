@@ -2,6 +2,7 @@ package dev.deltaforge.spark.shuffle;
 
 import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.ShuffleBlock;
+import dev.deltaforge.zset.Checksums;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
-import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 import scala.Tuple2;
@@ -52,9 +52,7 @@ public final class Bundles {
   }
 
   private static int checksum(byte[] bundle) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bundle, SHARD_AT, bundle.length - SHARD_AT);
-    return (int) checksum.getValue();
+    return Checksums.of(bundle, SHARD_AT, bundle.length - SHARD_AT);
   }
 
   static int shard(byte[] bundle) {
@@ -71,13 +69,9 @@ public final class Bundles {
           Integer partition = partitionOfKey.applyAsInt(key);
           blocks.forEach(block -> bundles.add(new Tuple2<>(partition, block)));
         });
-    return bundles.stream().map(bundle -> new Tuple2<>(bundle._1(), bytes(bundle._2()))).iterator();
-  }
-
-  private static byte[] bytes(ShuffleBlock block) {
-    byte[] bytes = new byte[block.size()];
-    block.read(0, bytes, 0, bytes.length);
-    return bytes;
+    return bundles.stream()
+        .map(bundle -> new Tuple2<>(bundle._1(), bundle._2().toArray()))
+        .iterator();
   }
 
   /** Hands over each block in the bundle, or none if the bundle is damaged. */

@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.shuffle;
 
+import dev.deltaforge.zset.Checksums;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -8,7 +9,6 @@ import java.io.ObjectOutputStream;
 import java.io.ObjectStreamClass;
 import java.io.Serializable;
 import java.io.StreamCorruptedException;
-import java.util.zip.CRC32C;
 
 /**
  * A value that travels with a checksum, which Spark gives neither a task nor its result. A damaged
@@ -35,7 +35,7 @@ public final class Checksummed<T> implements Serializable {
       inner.writeObject(value);
     }
     byte[] bytes = buffer.toByteArray();
-    out.writeInt(checksum(bytes));
+    out.writeInt(Checksums.of(bytes));
     out.writeObject(bytes);
   }
 
@@ -43,16 +43,10 @@ public final class Checksummed<T> implements Serializable {
   private void readObject(ObjectInputStream in) throws IOException, ClassNotFoundException {
     int expected = in.readInt();
     byte[] bytes = (byte[]) in.readObject();
-    if (checksum(bytes) != expected) {
+    if (Checksums.of(bytes) != expected) {
       throw new StreamCorruptedException("a task or its result fails its checksum");
     }
     value = (T) new InContext(bytes).readObject();
-  }
-
-  private static int checksum(byte[] bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
   }
 
   /** Also finds the classes that only the thread's loader has, as Spark's own stream does. */

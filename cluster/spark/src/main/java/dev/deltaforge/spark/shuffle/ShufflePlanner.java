@@ -4,11 +4,9 @@ import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.spark.placement.DiskSpace;
 import dev.deltaforge.spark.shuffle.ShardRdd.TaskPartition;
-import dev.deltaforge.spark.shuffle.StageOutput.DeliveryMode;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -91,26 +89,23 @@ public final class ShufflePlanner implements AutoCloseable {
     ShuffleLayout layout = new ShuffleLayout(stages, shards);
     for (int i = 0; i < layout.destinations(); i++) {
       int destination = i;
-      Map<DeliveryMode, List<Traffic>> byMode = new EnumMap<>(DeliveryMode.class);
+      Map<Boolean, List<Traffic>> byHops = new TreeMap<>();
       for (Sent sent : byTask) {
         Traffic traffic = sent.destinations().get(destination);
         if (traffic.bytes() > 0) {
-          DeliveryMode shuffled =
-              sent.twoHops().get(destination) ? DeliveryMode.TWO_HOPS : DeliveryMode.ONE_HOP;
-          byMode.computeIfAbsent(shuffled, mode -> new ArrayList<>()).add(traffic);
+          byHops
+              .computeIfAbsent(sent.twoHops().get(destination), first -> new ArrayList<>())
+              .add(traffic);
           output.bytes += traffic.bytes();
         }
       }
-      byMode.forEach(
-          (mode, traffic) ->
+      byHops.forEach(
+          (twoHops, traffic) ->
               waiting
                   .computeIfAbsent(layout.stageOf(destination), stage -> new ArrayList<>())
                   .add(
                       new StageOutput(
-                          output,
-                          mode,
-                          layout.offset(destination, mode == DeliveryMode.TWO_HOPS),
-                          traffic)));
+                          output, twoHops, layout.offset(destination, twoHops), traffic)));
     }
   }
 
@@ -170,7 +165,7 @@ public final class ShufflePlanner implements AutoCloseable {
             .toList();
     ShuffleStage output = new ShuffleStage(tasks, offset + shards, sources);
     output.bytes = parts.stream().mapToLong(StageOutput::bytes).sum();
-    waiting.get(later).add(new StageOutput(output, DeliveryMode.ONE_HOP, offset, List.of()));
+    waiting.get(later).add(new StageOutput(output, /* takesTwoHops= */ false, offset, List.of()));
     return keep(output);
   }
 

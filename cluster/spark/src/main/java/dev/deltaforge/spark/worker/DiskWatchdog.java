@@ -23,17 +23,16 @@ final class DiskWatchdog implements AutoCloseable {
 
   DiskWatchdog(Runnable probe, Duration limit, Runnable onHang) {
     thread =
-        Daemons.named("disk-watchdog")
-            .newThread(
-                () -> {
-                  while (!Thread.currentThread().isInterrupted()) {
-                    try (var unused = ProgressDeadline.start(limit, () -> 0, onHang)) {
-                      probe.run();
-                    }
-                    LockSupport.parkNanos(limit.toNanos() / PROBES_A_LIMIT);
-                  }
-                });
-    thread.start();
+        Daemons.start(
+            "disk-watchdog",
+            () -> {
+              while (!Thread.currentThread().isInterrupted()) {
+                try (var unused = ProgressDeadline.start(limit, () -> 0, onHang)) {
+                  probe.run();
+                }
+                LockSupport.parkNanos(limit.toNanos() / PROBES_A_LIMIT);
+              }
+            });
   }
 
   static DiskWatchdog of(Path scratch) {
@@ -47,12 +46,11 @@ final class DiskWatchdog implements AutoCloseable {
 
   /** The log may be on the same disk, and so may whatever an orderly exit deletes. */
   private static void halt(Path scratch) {
-    Daemons.named("last-words")
-        .newThread(
-            () ->
-                LoggerFactory.getLogger(DiskWatchdog.class)
-                    .error("The disk of {} hangs, so this executor ends.", scratch))
-        .start();
+    Daemons.start(
+        "last-words",
+        () ->
+            LoggerFactory.getLogger(DiskWatchdog.class)
+                .error("The disk of {} hangs, so this executor ends.", scratch));
     LockSupport.parkNanos(TIME_TO_LOG.toNanos());
     Runtime.getRuntime().halt(1);
   }

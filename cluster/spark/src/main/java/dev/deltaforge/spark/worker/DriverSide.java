@@ -2,6 +2,7 @@ package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.spark.placement.ExecutorRegistry;
 import dev.deltaforge.spark.shuffle.HopChoices;
+import dev.deltaforge.worker.link.Serialization;
 import dev.deltaforge.worker.task.MapAttempts;
 import java.io.Serializable;
 import java.time.InstantSource;
@@ -56,7 +57,7 @@ public final class DriverSide implements DriverPlugin {
   @Override
   public Object receive(Object message) {
     Serializable answer = answer(message);
-    return answer == null ? null : SparkCalls.serialize(answer);
+    return answer == null ? null : Serialization.toBytes(answer);
   }
 
   private Serializable answer(Object message) {

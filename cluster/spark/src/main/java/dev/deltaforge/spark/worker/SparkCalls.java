@@ -3,12 +3,8 @@ package dev.deltaforge.spark.worker;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.io.ObjectInputStream;
-import java.io.ObjectOutputStream;
 import java.io.Serializable;
-import java.io.UncheckedIOException;
 import org.apache.spark.TaskKilledException;
 import org.apache.spark.api.plugin.PluginContext;
 
@@ -20,17 +16,6 @@ final class SparkCalls {
     if (attempt.isInterrupted()) {
       throw new TaskKilledException("another attempt finished, or its job was cancelled");
     }
-  }
-
-  /** The driver answers in bytes, since the loader of an executor's RPC may lack our jars. */
-  static byte[] serialize(Serializable answer) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (ObjectOutputStream out = new ObjectOutputStream(bytes)) {
-      out.writeObject(answer);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes.toByteArray();
   }
 
   /** Returns the driver's answer, which may be null. */

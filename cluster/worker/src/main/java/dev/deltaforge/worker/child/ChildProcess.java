@@ -79,8 +79,8 @@ final class ChildProcess {
       throw cannotStart(e.getMessage() + ".");
     }
 
-    Daemons.named("worker-output").newThread(() -> connect(settings)).start();
-    Daemons.named("worker-watch").newThread(this::watch).start();
+    Daemons.start("worker-output", () -> connect(settings));
+    Daemons.start("worker-watch", this::watch);
   }
 
   synchronized boolean takesWork() {

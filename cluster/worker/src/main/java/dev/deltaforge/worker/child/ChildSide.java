@@ -69,7 +69,7 @@ public final class ChildSide {
           LockSupport.parkNanos(FOR_SHUTDOWN_HOOKS.toNanos());
           Runtime.getRuntime().halt(0);
         };
-    Daemons.named("halt").newThread(halt).start();
+    Daemons.start("halt", halt);
     System.exit(0);
   }
 

@@ -66,9 +66,7 @@ final class OnDemandRunner implements Runner {
 
     private void lookLater(long seen) {
       CompletableFuture.delayedExecutor(
-              IDLE.toSeconds(),
-              TimeUnit.SECONDS,
-              work -> Daemons.named("idle-runner").newThread(work).start())
+              IDLE.toSeconds(), TimeUnit.SECONDS, work -> Daemons.start("idle-runner", work))
           .execute(() -> giveBackUnlessUsedSince(seen));
     }
 
@@ -115,7 +113,7 @@ final class OnDemandRunner implements Runner {
             LoggerFactory.getLogger(OnDemandRunner.class).debug("The work will try again.", e);
           }
         };
-    Daemons.named("early-runner").newThread(start).start();
+    Daemons.start("early-runner", start);
   }
 
   @Override

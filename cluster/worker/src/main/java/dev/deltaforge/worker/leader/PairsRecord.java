@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.worker.link.Address;
+import dev.deltaforge.zset.io.OpenFile;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -25,10 +26,8 @@ record PairsRecord(Storage storage, String folder) {
       if (name.isEmpty()) {
         return Pairs.NONE;
       }
-      byte[] text = new byte[(int) part(name.get(), 1)];
-      try (var file = storage.open(folder + "/" + name.get())) {
-        file.read(0, text, 0, text.length);
-      }
+      byte[] text =
+          OpenFile.readStart(storage, folder + "/" + name.get(), (int) part(name.get(), 1));
       return new Pairs(new String(text, UTF_8).lines().map(Address::parse).toList());
     } catch (DeltaForgeException | IllegalArgumentException e) {
       LOG.warn("The workers are paired anew, since their record is unreadable. {}", e.getMessage());

@@ -214,7 +214,7 @@ public final class Link implements AutoCloseable {
   }
 
   private void start(Receiver receiver, Greeting greeting) {
-    Daemons.named("link-reader").newThread(() -> read(receiver, greeting)).start();
+    Daemons.start("link-reader", () -> read(receiver, greeting));
   }
 
   private void read(Receiver receiver, Greeting greeting) {

@@ -29,7 +29,7 @@ public final class LinkListener implements AutoCloseable {
   public LinkListener(String host, int port, byte[] secret, Supplier<Link.Receiver> receivers)
       throws IOException {
     socket = new ServerSocket(port, BACKLOG, InetAddress.getByName(host));
-    Daemons.named("link-listener").newThread(() -> acceptAll(secret, receivers)).start();
+    Daemons.start("link-listener", () -> acceptAll(secret, receivers));
   }
 
   public int port() {

@@ -30,7 +30,7 @@ public final class Serialization {
     }
   }
 
-  static byte[] toBytes(Object message) {
+  public static byte[] toBytes(Object message) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (ObjectOutputStream out = new ObjectOutputStream(bytes)) {
       out.writeObject(message);

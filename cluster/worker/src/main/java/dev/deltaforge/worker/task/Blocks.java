@@ -127,7 +127,7 @@ final class Blocks implements AutoCloseable {
       List<byte[]> copies = new ArrayList<>();
       int next = tail.first();
       for (; next < blocks.size() && bytes < PARCEL_BYTES; next++) {
-        copies.add(bytesOf(blocks.get(next)));
+        copies.add(blocks.get(next).toArray());
         bytes += blocks.get(next).size();
       }
 
@@ -197,11 +197,5 @@ final class Blocks implements AutoCloseable {
   private synchronized Spool spoolOf(int stage) {
     checkOpen(stage);
     return spoolsByStage.computeIfAbsent(stage, first -> newSpool.get());
-  }
-
-  private static byte[] bytesOf(ShuffleBlock block) {
-    byte[] bytes = new byte[block.size()];
-    block.read(0, bytes, 0, bytes.length);
-    return bytes;
   }
 }
