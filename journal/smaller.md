@@ -28,11 +28,11 @@ We did not time either again. The figures are those that were recorded when they
 
 ## A second search, before 0.4.0
 
-The product had 186,477 lines, and was to have at most 185,000. We wanted 2,000 fewer, with the same behaviour and speed. **We found 767, so that target is missed.**
+The product had 186,477 lines, and was to have at most 185,000. We wanted 2,000 fewer, with the same behaviour and speed. **We found about 760, so that target is missed.**
 
 | kind | how we looked | what went | main lines |
 | --- | --- | --- | --- |
-| overloads | javac's syntax trees: methods that only fill in a default, with at most two callers in the product | about 45 | 183 |
+| overloads | javac's syntax trees: methods that only fill in a default, with at most two callers in the product | about 45 | about 180 |
 | checks of usage | `if` and `throw` where `Usage.require` exists, unless the message is costly or unsafe to build first | about 70 | about 140 |
 | code that no command reaches | the scan of the bytecode, from the product's entry points alone | `SavedPages`, which now lies with the benchmarks that use it | about 140 |
 | repeats | methods with similar tokens, equal bodies, and equal runs of calls | copies of daemon threads, checksums, the unwrapping of shapes and reads of small files; and classes that only held their arguments became records | about 305 |

@@ -46,7 +46,7 @@ public record JointBatch(String id, List<Share> shares, boolean ignoresTableLog,
 
   /** Returns a batch that has no input yet. */
   public static JointBatch withId(String id) {
-    return new JointBatch(id, List.of(), false, Noise.IGNORED);
+    return new JointBatch(id, List.of(), false);
   }
 
   /** Returns the batch of one input. */
@@ -98,6 +98,10 @@ public record JointBatch(String id, List<Share> shares, boolean ignoresTableLog,
       byInput.computeIfAbsent(halves[0], first -> new ArrayList<>()).add(halves[1]);
     }
     return byInput;
+  }
+
+  public JointBatch(String id, List<Share> shares, boolean ignoresTableLog) {
+    this(id, shares, ignoresTableLog, Noise.IGNORED);
   }
 
   public JointBatch with(Noise other) {

@@ -314,10 +314,8 @@ final class StoreIntake implements Intake, AutoCloseable {
                 why));
   }
 
-  /**
-   * Returns whether the input lacks records before the position, since an operator skipped them.
-   */
-  private boolean hasSkipped() {
+  @Override
+  public boolean hasSkipped() {
     return mark(SkippedRollback.MARK).isPresent() || history().mayHaveUnmarkedSkip();
   }
 

@@ -96,6 +96,11 @@ public interface Intake {
   }
 
   /**
+   * Returns whether the input lacks records before the position, since an operator skipped them.
+   */
+  boolean hasSkipped();
+
+  /**
    * Reads files, and throws if one of them cannot be part of a batch. It accepts nothing.
    *
    * @return the checksums of the files that ask for one, by name
