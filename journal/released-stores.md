@@ -35,10 +35,12 @@ The fixtures hold stores, but no programs, clusters or habits. So before 0.4.0 t
 | its other Java snippets, its example jobs and its sample sink | compile |
 | its Python client and that client's tests, against a new server | pass. It takes the new error `SEALED` for an outage, and tries another server |
 | every option of every command, every route and parameter, and every public signature of the API, the client and the test kit | 9 options and 4 parameters are gone, and `call` is required. Each has a step in the changelog. The other removals were never in the manual |
-| a server with a folder source, sinks to PostgreSQL and Iceberg, and a pending batch, whose upgrade was killed 18 times at growing delays | all four tables equal a new store's, also in both sinks. Seven kills came before the first write |
+| a server with a folder source, sinks to PostgreSQL and Iceberg, and a pending batch, whose upgrade was killed 18 times at growing delays | all four tables equal a new store's, also in both sinks. Seven kills came before it had deployed or accepted anything |
+| stores on MinIO: one in use, one restored, one that had never run, and a backup that catches up from the upgraded store | go on; the three that were checked verify |
+| its tutorial's project, with the new `maven/`; a built checkout that moves to the new source | build and pass |
 | a launcher's cluster on one machine with pending batches, also with `ingest = ""` | starts on its old disks, and verifies |
 | such a cluster of six workers, given three zones at its upgrade | every old block lay in three zones at the first look |
 
 The last row corrected a guess. A draft of the changelog said to run `cluster balance` after adding zones, but that command moves blocks only by how full the disks are. It is the NameNode that spreads them, as it starts.
 
-Not tried: a cluster of several machines, YARN or Kubernetes, a store on S3, and kills beside Kafka or OpenSearch.
+Not tried: a cluster of several machines, YARN or Kubernetes, and kills beside Kafka or OpenSearch.
