@@ -11,14 +11,15 @@ python3 qa/clients-record/check.py /tmp/record/s3/record.jsonl
 
 ## What runs
 
-Nine machines in three zones run the launcher. Each has a network namespace and an ext4 disk, so a loss of power drops what was not synced. On S3 the store is in one MinIO, which is not struck.
+Nine machines in three zones run the launcher. Each has a network namespace and an ext4 disk, so a loss of power drops what was not synced. On S3 the store is in one MinIO.
 
 - **The job** ignores noise, and has a hot site, a ranking and a loop. It has 4,000 pages of 2 KB, and keeps 100 versions, so clean-up runs too.
-- **Writers** send mostly noise, with edits, deletes, late lines and tied order values. They race on the same keys, send batches twice at once, stage files slowly, and give up on a silent process, whose copy may arrive later.
-- **An operator** quarantines, rolls back, asks for full runs, and deploys other rankings and other functions of the input.
-- **Faults** take whole machines: a worker or the leader dies or freezes, the active NameNode freezes or hears no worker, the leader is split off with two workers or hears none, a link has 256 kbit/s, a disk stalls for 2 s at a time, disks come back old or empty, the leader's zone is lost with its disks, and all power fails.
+- **Writers** send mostly noise, with edits, deletes, late lines and tied order values. They race on the same keys, send batches twice at once, stage files slowly, redact with exact lines, send poison, and give up on a silent process, whose copy may arrive later.
+- **An operator** quarantines, rolls back, pins, backs up, cancels, asks for full runs, and deploys other rankings and other functions of the input.
+- **Faults** take whole machines: a worker or the leader dies or freezes, the active NameNode freezes or hears no worker, the leader is split off with two workers or hears none, a link has 256 kbit/s, a disk stalls for 2 s at a time, disks come back old or empty, the leader's zone is lost with its disks, all power fails, a worker or the leader stands still for most of each second, and the bucket is silent for two minutes.
 
 The model recomputes every version from scratch, in Python, from the lines as they were sent. An incremental model would be faster, but could share the engine's mistakes. To show that it can fail, the check also runs with one batch hidden from the model.
+If versions stop for two minutes, every JVM writes its threads to its log.
 
 ## The promises
 
@@ -32,18 +33,24 @@ The model recomputes every version from scratch, in Python, from the lines as th
 | `status` and `run` cover all earlier batches | HTTP | by real time |
 | `changes` leads from one version to another | HTTP | a follower of each table, against the model |
 | The greatest order value wins, also over a delete | [batches](../docs/guides/batches.md) | in the model |
-| A kept record was sent, and differs from the last only in noise | noise | the exported input |
+| A kept record was sent, and differs from the last only in noise | noise | the input, exported every 30 s and at the end |
+| Exact lines replace the kept records | noise | none counts as noise, and no kept record is older than its key's last one |
+| Another function of the input needs `--reread` | noise | each deployment first tries without |
 | Rollbacks and quarantines do what they say, and noise ends a quarantine | [reliability](../docs/internals/reliability.md) | in the model |
+| No one record stops the maps, and a quarantine affects only its revision | reliability | the model leaves out poison, and nothing else |
+| A pinned version outlasts clean-up | reliability | a version about to expire is pinned, and read ten versions after its time |
+| A backup has every earlier batch | reliability | the copy's log against the final log, and its tables against the model |
+| `cancel` stops what it reports, and batches stay pending | reliability | a verification is cancelled with whatever run is under way |
 | New code takes over, and replaced code publishes no more | reliability | the jobs of all versions |
 | A sound request is never called wrong | reliability | only 429, 503 or no answer |
 | The cluster survives any one zone, two disks, or power to all, and old or empty disks catch up | reliability | versions go on during each fault, health returns without help, and all the above |
 
 **Not checked here:**
 
-- Pins, backups, restores, `cancel`, poison records, wrong clocks, full disks and flipped bits. The campaigns have most of these.
-- Snapshots, the inbox, WARC, Parquet, revisits, `--exact`, schema changes, costly maps, checks, saved steps, sources, sinks and SQL. The new functions ignore the same noise as the old, so no version reads an earlier fetch differently.
+- Restores, records that kill or hang, wrong clocks, full disks and flipped bits. The campaigns have most of these.
+- Snapshots, the inbox, WARC, Parquet, revisits, schema changes, costly maps, checks, saved steps, sources, sinks and SQL. The new functions ignore the same noise as the old, so no version reads an earlier fetch differently.
 - Our own clients, and so their hedged uploads. Requests are plain HTTP, with one token and no TLS.
-- Stock Spark, YARN, Kubernetes, Amazon's S3, a failing bucket, upgrades, and adding or retiring workers.
+- Stock Spark, YARN, Kubernetes, Amazon's S3, a bucket that answers with errors, upgrades, and adding or retiring workers.
 - Two faults at once, a second loss of disks before HDFS has copied, and over six workers, so neither relays nor the grid.
 - Any time. The machine was shared, and a fault may hold up versions for five minutes before it counts.
 

@@ -46,8 +46,7 @@ public final class Crawl implements Job {
         pages.flatMap(
             Link.class, (it, out) -> it.links().forEach(to -> out.accept(new Link(to, it.url()))));
 
-    job.output(
-        "texts", pages.map(Text.class, it -> new Text(it.url(), String.join(" ", it.words()))), "url");
+    job.output("texts", pages.map(Text.class, Crawl::text), "url");
     job.output("links", links, "target");
     job.output("terms", terms(pages), "site");
     job.output("ranks", ranks(links, top), "site");
@@ -64,6 +63,14 @@ public final class Crawl implements Job {
         fetch.url(),
         split(parts[0]).stream().map(word -> prefix + word).toList(),
         split(parts[1]));
+  }
+
+  private static Text text(Seen page) {
+    String text = String.join(" ", page.words());
+    if (text.contains("poison")) {
+      throw new IllegalArgumentException("This page is poison.");
+    }
+    return new Text(page.url(), text);
   }
 
   private static List<String> split(String text) {

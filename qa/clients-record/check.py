@@ -23,8 +23,9 @@ def highest_before(events: Iterable[Event], field: str) -> Callable[[Event], int
 
 
 class Check:
-    def __init__(self, record: str, without_batch: str | None = None) -> None:
-        """`without_batch` hides a batch from the model, to show that the check can fail."""
+    def __init__(self, record: str, without_batch: str | None = None, since: int = 0) -> None:
+        """`without_batch` hides a batch from the model, to show that the check can fail.
+        The contents of versions before `since` are not compared."""
         self.events: dict[str, list[Event]] = defaultdict(list)
         with open(record) as lines:
             for event in map(json.loads, lines):
@@ -35,12 +36,16 @@ class Check:
         self.versions = {it["version"]: it for it in self.events["version"]}
         self.jobs = {it["job"]: (it["top"], it["prefix"]) for it in self.events["job"]}
         self.log = self.events["log"][-1]["batches"]
-        self.without_batch = without_batch
-        for part in (self._batches, self._order, self._contents, self._service, self._deployments):
+        for batch in self.events["log"][-1]["quarantines"]:
+            self.batches.setdefault(batch, {"does": "quarantine of poison"})
+        self.without_batch, self.since = without_batch, since
+        for part in (self._batches, self._order, self._contents, self._service, self._deployments, self._upkeep):
             part()
 
     def report(self) -> str:
-        counts = {kind: len(self.events[kind]) for kind in ("version", "fault", "deployed", "restaged", "failure")}
+        counts = {kind: len(self.events[kind]) for kind in (
+            "version", "fault", "stall", "deployed", "restaged", "pinned", "backup", "backup failed", "cancelled run",
+            "failure")}
         counts |= Counter(self.batches[batch]["does"] for _, batch, _ in self.log)
         counts["noise"] = sum(it["noise"] for it in self.events["accepted"])
         lines = [json.dumps(counts)]
@@ -64,6 +69,8 @@ class Check:
         for it in self.events["accepted"]:
             self._hold("an accepted batch keeps its place", places.get(it["id"]) == it["input_version"], it)
             self._hold("only one copy of a batch is new", firsts[it["id"]] <= 1, it)
+            if self.batches[it["id"]]["does"] == "exact":
+                self._hold("no exact line counts as noise", not it["noise"], it)
         for it in self.events["refused"]:
             self._hold("a refused batch never counts", it["status"] in PASSING or it["id"] not in places, it)
         for batch, it in self.batches.items():
@@ -94,14 +101,14 @@ class Check:
         records: model.Input = {}
         played = 0
         for number, version in sorted(self.versions.items()):
-            for _, name, _ in self.log[played:version["input_version"]]:
+            for place, name, _ in self.log[played:version["input_version"]]:
                 batch = self.batches[name]
                 if batch["does"] == "rollback":
                     records = dict(saved[batch["to"]])
                 elif batch["does"] == "quarantine":
                     records[batch["url"]] = records[batch["url"]]._replace(is_quarantined=True)
                 elif name != self.without_batch:
-                    model.apply(records, (line[:3] for line in batch.get("lines", [])))
+                    model.apply(records, batch.get("lines", []), place if batch["does"] == "exact" else 0)
             played = version["input_version"]
             if number in targets:
                 saved[number] = dict(records)
@@ -111,32 +118,44 @@ class Check:
         reads, ends = defaultdict(list), defaultdict(set)
         for it in self.events["rows"]:
             reads[it["version"]].append(it)
-        for it in self.events["changes"]:
+        changes = [it for it in self.events["changes"] if it["last"] >= self.since]
+        for it in changes:
             ends[it["first"]].add(it["table"])
             ends[it["last"]].add(it["table"])
         digests = {(0, table): 0 for table in model.TABLES}
-        [kept] = self.events["kept"]
+        kept = {it["version"]: it["records"] for it in self.events["kept"]}
+        sent = defaultdict(list)
+        for place, name, _ in self.log:
+            for url, _, content, token in self.batches[name].get("lines", []):
+                sent[url, f"{content}|{token}"].append(place)
 
         for number, records in self._inputs():
+            if number < self.since and not ends[number]:
+                continue
             tables = model.tables(records, *self.jobs[self.versions[number]["job"]])
             digests |= {(number, table): model.digest(tables[table]) for table in ends[number]}
             for it in reads[number]:
                 rows = [row for row in tables[it["table"]] if it["key"] in (None, row[0])]
                 what = "a key's rows equal" if it["key"] else "a whole table equals"
                 self._hold(f"{what} a rerun over all that was sent", model.digest(rows) == it["digest"], it)
-            if number == kept["version"]:
-                self._kept(kept["records"], model.live(records))
-        for it in self.events["changes"]:
+            if number in kept:
+                self._kept(kept[number], records, sent, self.versions[number]["input_version"])
+        for it in changes:
             difference = digests[it["last"], it["table"]] - digests[it["first"], it["table"]]
             self._hold("changes lead from one version to another", difference == it["digest"], it)
 
-    def _kept(self, records: list[list[str]], live: dict[str, str]) -> None:
-        sent = {(url, f"{content}|{token}")
-                for it in self.batches.values() for url, _, content, token in it.get("lines", [])}
-        self._hold("the store keeps each live key once", sorted(url for url, _ in records) == sorted(live))
-        for url, page in records:
+    def _kept(self, kept: list[list[str]], records: model.Input, sent: dict[tuple[str, str], list[int]],
+              input_version: int) -> None:
+        """`sent` has the places in the log of each line. Noise may stand for a fetch that a rollback has undone."""
+        live = model.live(records)
+        self._hold("the store keeps each live key once", sorted(url for url, _ in kept) == sorted(live))
+        for url, page in kept:
+            places = [it for it in sent[url, page] if it <= input_version]
             self._hold("a kept record was sent, and differs from the last only in noise",
-                       (url, page) in sent and page.rsplit("|", 1)[0] == live.get(url), (url, page))
+                       places and page.rsplit("|", 1)[0] == live.get(url), (url, page))
+            if places and url in live and records[url].redacted_in:
+                self._hold("no kept record is older than an exact line", places[-1] >= records[url].redacted_in,
+                           (url, page, input_version))
 
     def _service(self) -> None:
         for it in self.events["failure"]:
@@ -155,15 +174,29 @@ class Check:
                    [job for job, _ in itertools.groupby(published)] == deployed, deployed)
         for it in self.events["deployed"]:
             self._hold("a deployment goes live", it["is_live"], it)
+            self._hold("another function of the input needs consent", it["is_asked"] or not it["rereads"], it)
+
+    def _upkeep(self) -> None:
+        accepted = highest_before(self.events["accepted"], "input_version")
+        for it in self.events["backup"]:
+            count = max(len(it["batches"]), accepted(it))
+            self._hold("a backup has all earlier batches, in their places",
+                       it["batches"] == [entry[:2] for entry in self.log[:count]], it["began"])
+        for it in self.events["pinned"]:
+            self._hold("a pinned version outlasts clean-up", it["status"] == 200, it)
+        for it in self.events["cancelled"]:
+            self._hold("cancel stops what it reports", "verify" not in it["what"] or not it["verdict"], it)
+            self._hold("verify agrees", not it["verdict"] or it["verdict"]["ok"], it)
 
 
 def main(record: str) -> int:
     check = Check(record)
     print(check.report())
     # A small batch may be all noise, and a later one may undo it. This one is large, and ends a version that was read.
-    ends = [check.log[check.versions[it["last"]]["input_version"] - 1][1] for it in check.events["changes"]]
-    hidden = next(name for name in reversed(ends) if len(check.batches[name].get("lines", [])) >= 150)
-    noticed = sum(map(len, Check(record, hidden).breaches.values())) - sum(map(len, check.breaches.values()))
+    ends = [(it["last"], check.log[check.versions[it["last"]]["input_version"] - 1][1])
+            for it in check.events["changes"]]
+    since, hidden = next(it for it in reversed(ends) if len(check.batches[it[1]].get("lines", [])) >= 150)
+    noticed = sum(map(len, Check(record, hidden, since).breaches.values())) - sum(map(len, check.breaches.values()))
     print(f"With one batch hidden from the model, {noticed} more checks fail.")
     return 1 if check.breaches or noticed <= 0 else 0
 

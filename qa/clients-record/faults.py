@@ -3,7 +3,7 @@ import random
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from machines import CLIENTS_ADDRESS, CONTROL, WORKERS, ZONES, Cluster, address, cut_power, send, sh
 
@@ -61,16 +61,8 @@ class Faults:
 
     def slow_disk(self) -> Strike:
         [host] = self._workers(1)
-        cured = threading.Event()
-
-        def stall() -> None:
-            while not cured.wait(0.05):
-                sh(f"mountpoint -q {host}; fsfreeze -f {host}; sleep 2; fsfreeze -u {host}")
-        thread = threading.Thread(target=stall)
-        thread.start()
-        yield [host]
-        cured.set()
-        thread.join()
+        stall = f"mountpoint -q {host}; fsfreeze -f {host}; sleep 2; fsfreeze -u {host}"
+        return self._repeatedly([host], lambda: sh(stall))
 
     def old_disks(self) -> Strike:
         """The leader's machine and a worker come back as they were half a minute of load ago."""
@@ -95,6 +87,38 @@ class Faults:
         cut_power(hosts)
         self.cluster.start(hosts)
         yield hosts
+
+    def slow_worker(self) -> Strike:
+        return self._slow(self._workers(1))
+
+    def slow_leader(self) -> Strike:
+        return self._slow([self._leader()])
+
+    def silent_bucket(self) -> Strike:
+        """Lasts longer than the ten tries of one request."""
+        sh("kill -STOP $(cat minio.pid); sleep 120; kill -CONT $(cat minio.pid)")
+        yield ["minio"]
+
+    def _slow(self, hosts: list[str]) -> Strike:
+        """The machines stand still for most of each second, which no timeout calls a pause."""
+        def stutter() -> None:
+            send(hosts, signal.SIGSTOP)
+            time.sleep(0.7)
+            send(hosts, signal.SIGCONT)
+            time.sleep(0.1)
+        return self._repeatedly(hosts, stutter)
+
+    def _repeatedly(self, hosts: list[str], stall: Callable[[], object]) -> Strike:
+        cured = threading.Event()
+
+        def repeat() -> None:
+            while not cured.wait(0.05):
+                stall()
+        thread = threading.Thread(target=repeat)
+        thread.start()
+        yield hosts
+        cured.set()
+        thread.join()
 
     def _off(self, hosts: list[str], damage: str = ":") -> Strike:
         cut_power(hosts)

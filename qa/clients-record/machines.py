@@ -15,6 +15,7 @@ WORKERS = ["w1", "w2", "w3", "w4", "w5", "w6"]
 ZONES = {f"z{i + 1}": [CONTROL[i], *WORKERS[2 * i:2 * i + 2]] for i in range(3)}
 SERVERS = [f"{host}:9032" for host in CONTROL]
 CLIENTS_ADDRESS = "10.91.0.1"
+KEPT_VERSIONS = 100
 SMALL_JVM = "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 -XX:-UsePerfData"
 S3_PORT = 9900
 S3_KEY, S3_SECRET = "test-key", "test-secret-of-no-account"
@@ -54,6 +55,14 @@ def send(hosts: Iterable[str], number: signal.Signals) -> list[int]:
     return victims
 
 
+def dump_threads() -> None:
+    """Makes every JVM write its threads' stacks to its log."""
+    for pid in pids(CONTROL + WORKERS):
+        with suppress(OSError), open(f"/proc/{pid}/comm") as name:
+            if name.read() == "java\n":
+                os.kill(pid, signal.SIGQUIT)
+
+
 def connect(hosts: Iterable[str], is_up: bool) -> None:
     for host in hosts:
         sh(f"ip link set v{host} {'master br0' if is_up else 'nomaster'}")
@@ -90,7 +99,8 @@ class Cluster:
             options += " --store s3://test-bucket/store"
         zones = " ".join(f"--zone {name}={','.join(hosts)}" for name, hosts in ZONES.items())
         sh(f"{product} cluster new conf --control {','.join(CONTROL)} --workers {','.join(WORKERS)} {zones} "
-           f"--partitions 24 --every now --jvm 'server=-Xmx1g {SMALL_JVM}' --jvm 'namenode=-Xmx400m {SMALL_JVM}' "
+           f"--partitions 24 --every now --on-poison quarantine --serve-option=--keep={KEPT_VERSIONS} "
+           f"--jvm 'server=-Xmx1g {SMALL_JVM}' --jvm 'namenode=-Xmx400m {SMALL_JVM}' "
            f"--jvm executor=-XX:TieredStopAtLevel=1 --jvm ingest=-XX:TieredStopAtLevel=1 {options}")
         self.start(CONTROL + WORKERS)
         if not self.becomes_healthy():
@@ -145,7 +155,8 @@ def start_s3() -> None:
         AWS_EC2_METADATA_DISABLED="true", MINIO_ROOT_USER=S3_KEY, MINIO_ROOT_PASSWORD=S3_SECRET,
         MINIO_UPDATE="off", MINIO_BROWSER="off", MINIO_CALLHOME_ENABLE="off")
     sh(f"""mkdir -p s3/test-bucket
-        minio server --certs-dir certs --address :{S3_PORT} s3 >minio.log 2>&1 </dev/null &""")
+        minio server --certs-dir certs --address :{S3_PORT} s3 >minio.log 2>&1 </dev/null &
+        echo $! >minio.pid""")
     for host in CONTROL + WORKERS:
         sh(f"""echo 1 >/proc/sys/net/ipv4/conf/eth0/route_localnet
             nft 'add table ip s3; add chain ip s3 out {{ type nat hook output priority 0; }}

@@ -11,9 +11,11 @@ Row = tuple[Any, ...]
 
 
 class Record(NamedTuple):
-    """A key's winning line. `content` is its page without the noise, or None for a delete."""
+    """A key's winning line. `content` is its page without the noise, or None for a delete.
+    `redacted_in` is the place in the log of the key's last exact line that won, or 0."""
     at: int
     content: str | None
+    redacted_in: int
     is_quarantined: bool = False
 
 
@@ -25,14 +27,17 @@ def digest(rows: Iterable[Row]) -> int:
     return sum(int.from_bytes(hashlib.blake2b(json.dumps(row).encode(), digest_size=8).digest()) for row in rows)
 
 
-def apply(records: Input, lines: Iterable[tuple[str, int, str | None]]) -> None:
-    for url, at, content in lines:
-        if url not in records or at >= records[url].at:
-            records[url] = Record(at, content)
+def apply(records: Input, lines: Iterable[tuple[str, int, str | None, int]], redacted_in: int) -> None:
+    for url, at, content, _ in lines:
+        before = records.get(url, Record(at, None, 0))
+        if at >= before.at:
+            records[url] = Record(at, content, redacted_in or before.redacted_in)
 
 
 def live(records: Input) -> dict[str, str]:
-    return {url: it.content for url, it in records.items() if it.content is not None and not it.is_quarantined}
+    """No version has a poison record, since the run that meets one quarantines it."""
+    return {url: it.content for url, it in records.items()
+            if it.content is not None and "poison" not in it.content and not it.is_quarantined}
 
 
 def site_of(url: str) -> str:

@@ -1,21 +1,38 @@
 """The clients that read. They record, and judge nothing."""
 import json
 import random
+import shutil
+import subprocess
+import time
+from collections.abc import Callable
 from typing import Any
 from urllib.parse import quote
 
 from calls import Calls, Reply
+from machines import KEPT_VERSIONS, sh, within
 from model import TABLES, digest, site_of
 from writers import skewed, url_of
+
+PIN_SECONDS = 120
 
 
 def digest_of(rows: list[dict[str, Any]]) -> int:
     return digest(tuple(row.values()) for row in rows)
 
 
+def whole_log(page_before: Callable[[int], Any]) -> list[Any]:
+    log: list[Any] = []
+    while (before := min((it["input_version"] for it in log), default=2**31)) > 1:
+        if not (page := page_before(before)["batches"]):
+            break
+        log += page
+    return log
+
+
 class Readers:
-    def __init__(self, calls: Calls) -> None:
+    def __init__(self, calls: Calls, product: str) -> None:
         self.calls = calls
+        self.product = product
         self.newest_version = 0
         self.newest_published = 0
         self._followed: dict[str, tuple[int, str]] = dict.fromkeys(TABLES, (0, ""))
@@ -73,18 +90,57 @@ class Readers:
                                 reason=version["run"].get("reason"))
                 self._listed.add(number)
 
+    def export(self, version: int) -> None:
+        kept = self.calls.insist("GET", f"/inputs/pages/splits/0?version={version}&confirm=true", timeout=120)
+        lines = map(json.loads, kept.body.splitlines())
+        records = [(it["url"], it["page"].split("-")[0]) for it in lines if not it.get("deleted")]
+        self.calls.note("kept", version=version, records=records)
+
+    def pin(self) -> None:
+        """Pins a version that is about to expire, and reads it once it would have."""
+        version = self.newest_version - KEPT_VERSIONS + 5
+        if version < 1:
+            return
+        pinned = self.calls.insist("POST", f"/versions/{version}/pins?seconds={PIN_SECONDS}", expected=(410,))
+        outlived = version + KEPT_VERSIONS + 10
+        if pinned.status == 200 and within(PIN_SECONDS - 30, lambda: self.newest_version > outlived):
+            reply = self.calls.insist("GET", f"/tables/texts/rows?limit=10000&version={version}", expected=(410,))
+            if reply.ended < pinned.began + PIN_SECONDS:
+                self.calls.note("pinned", reply, version=version, status=reply.status)
+            if reply.status == 200:
+                self._saw("rows", reply, reply.json(), table="texts", key=None, at_least=version,
+                          digest=digest_of(reply.json()["rows"]))
+        # Otherwise the next pin would follow at once, and clean-up would never catch up.
+        time.sleep(max(0, pinned.ended + PIN_SECONDS - time.monotonic()))
+
+    def back_up(self) -> None:
+        """A fault may fail the command. If it does not, the copy's log and tables are recorded."""
+        began = time.monotonic()
+        shutil.rmtree("backup", ignore_errors=True)
+        try:
+            sh(f". ./env; timeout 200 {self.product} backup $DELTAFORGE_STORE backup")
+        except (OSError, subprocess.SubprocessError) as failure:
+            return self.calls.note("backup failed", answer=str(failure))
+        log = whole_log(lambda before: json.loads(
+            sh(f"{self.product} batches backup --limit 10000 --before {before} --json")))
+        self.calls.note("backup", began=began, batches=sorted((it["input_version"], it["id"]) for it in log))
+        head = json.loads(sh(f"{self.product} status backup --json"))
+        for table in TABLES:
+            rows = [json.loads(line) for line in sh(f"{self.product} get backup {table}").splitlines()]
+            self._saw("rows", Reply(200, b"", began, time.monotonic()), head, table=table, key=None,
+                      digest=digest_of(rows))
+
     def take_stock(self, version: int) -> None:
         """Records the whole store, once nobody writes."""
         for table in TABLES:
             self.scan(table)
         self.follow()
         self.list_versions()
-        log = self.calls.insist("GET", "/batches?limit=10000", timeout=120).json()["batches"]
-        self.calls.note("log", batches=sorted((it["input_version"], it["id"], it["pending"]) for it in log))
-        kept = self.calls.insist("GET", f"/inputs/pages/splits/0?version={version}&confirm=true", timeout=120)
-        lines = map(json.loads, kept.body.splitlines())
-        records = [(it["url"], it["page"].split("-")[0]) for it in lines if not it.get("deleted")]
-        self.calls.note("kept", version=version, records=records)
+        log = whole_log(
+            lambda before: self.calls.insist("GET", f"/batches?limit=10000&before={before}", timeout=120).json())
+        self.calls.note("log", batches=sorted((it["input_version"], it["id"], it["pending"]) for it in log),
+                        quarantines=[it["id"] for it in log if it["kind"] == "quarantine"])
+        self.export(version)
         verdict = self.calls.insist("POST", f"/versions/{version}/verifications", timeout=400).json()
         self.calls.note("verified", answer=verdict)
         self.calls.note("failed runs", answer=self.calls.insist("GET", "/failed-runs").json())

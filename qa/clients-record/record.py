@@ -9,12 +9,14 @@ from collections.abc import Callable
 
 from calls import Calls
 from faults import NAMES, Faults
-from machines import Cluster, sh, within
+from machines import Cluster, dump_threads, sh, within
 from model import TABLES
 from readers import Readers
 from writers import DEPLOYMENTS, Writers
 
 LEAST_SECONDS_OF_A_FAULT = 25
+# The clients never have so many under way, so the last of them was sent during the fault.
+MORE_BATCHES = 12
 
 
 class Load:
@@ -24,7 +26,10 @@ class Load:
         clients: list[tuple[Callable[[], object], float]] = [
             *[(lambda: writers.submit(writers.some(150)), 1)] * 3,
             (lambda: writers.submit(writers.some(3)), 0.7),
+            (lambda: writers.submit(writers.some(150), "exact"), 5),
             (writers.submit_staged, 2),
+            (writers.poison, 20),
+            (lambda: writers.cancel(readers.newest_version), 45),
             (writers.misbehave, 10),
             (writers.repair, 10),
             (writers.deploy, 70),
@@ -34,6 +39,9 @@ class Load:
             (readers.status, 0.1),
             (lambda: readers.scan(random.choice(TABLES)), 5),
             (readers.follow, 3),
+            (lambda: readers.export(readers.newest_version), 30),
+            (readers.pin, 30),
+            (readers.back_up, 100),
             (readers.list_versions, 3)]
         self._threads = [threading.Thread(target=self._repeat, args=client, daemon=True) for client in clients]
         for thread in self._threads:
@@ -52,33 +60,42 @@ class Load:
                 self._calls.note("gave up", why=traceback.format_exc())
 
 
+def publishes(calls: Calls, readers: Readers, input_version: int) -> bool:
+    """Waits for five minutes. After the second and the fifth, it leaves what may explain a stall."""
+    for seconds in 120, 180:
+        if within(seconds, lambda: readers.newest_published > input_version, 0.1):
+            return True
+        dump_threads()
+        calls.note("stall", activity=calls.once("GET", "/activity", timeout=2).body.decode())
+    return False
+
+
 def main(product: str, storage: str, seed: str, *names: str) -> None:
     sh(f"""javac -cp '{os.path.dirname(product)}/lib/core/*' -d classes {os.path.dirname(__file__)}/Crawl.java
         jar cf crawl.jar -C classes .""")
     top, prefix = DEPLOYMENTS[0]
     cluster = Cluster(product, storage == "s3",
-                      f"--pipeline Crawl --jar crawl.jar --param top={top} --param prefix={prefix} "
-                      "--serve-option=--keep=100")
+                      f"--pipeline Crawl --jar crawl.jar --param top={top} --param prefix={prefix}")
     calls = Calls(cluster.token, "record.jsonl")
     calls.note("deploying", top=top, prefix=prefix)
-    writers, readers = Writers(calls, product, int(seed)), Readers(calls)
+    writers, readers = Writers(calls, product, int(seed)), Readers(calls, product)
     writers.load_all()
     writers.run()
     load = Load(calls, writers, readers)
 
     faults = Faults(cluster, int(seed))
-    for name in names or [it for it in NAMES if storage == "hdfs" or "namenode" not in it]:
+    for name in names or [it for it in NAMES if ("bucket" if storage == "hdfs" else "namenode") not in it]:
         strike = getattr(faults, name)()
         victims, began, accepted = next(strike), time.monotonic(), writers.newest_accepted
-        # No client has so many batches under way, so the last of them was sent during the fault.
-        goes_on = within(300, lambda: readers.newest_published > accepted + 10, 0.1)
+        goes_on = publishes(calls, readers, accepted + MORE_BATCHES)
         took = round(time.monotonic() - began, 1)
         time.sleep(max(0, LEAST_SECONDS_OF_A_FAULT - took))
         next(strike, None)
         time.sleep(5)
         heals = cluster.becomes_healthy()
         calls.note("fault", name=name, victims=victims, began=began, goes_on=goes_on, heals=heals)
-        print(f"{storage} {name} {victims}: ten more batches {'took' if goes_on else 'DID NOT COME in'} {took} s;",
+        print(f"{storage} {name} {victims}: {MORE_BATCHES} more batches",
+              f"{'took' if goes_on else 'DID NOT COME in'} {took} s;",
               "healthy" if heals else f"NOT HEALTHY {cluster.status()['problems']}",
               f"after {time.monotonic() - began:.0f} s", file=sys.stderr)
         if not heals:

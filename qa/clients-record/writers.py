@@ -5,6 +5,7 @@ import random
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 from calls import Calls, Reply
@@ -50,6 +51,7 @@ class Writers:
         self._ids = itertools.count(1)
         self._last: dict[str, Line] = {}
         self._takers: list[str] = []
+        self._prefix = DEPLOYMENTS[0][1]
         self._deployments = itertools.cycle(DEPLOYMENTS[1:] + DEPLOYMENTS[:1])
 
     def fetch(self, url: str) -> Line:
@@ -78,13 +80,14 @@ class Writers:
         if reply.status == 200:
             self._takers = [url.removeprefix("http://") for url in reply.json()["urls"]]
 
-    def submit(self, lines: list[Line]) -> str:
+    def submit(self, lines: list[Line], does: str = "lines") -> str:
         """One batch in five goes to two processes at once."""
-        batch = self._announce("lines", lines=lines)
-        body = body_of(lines)
+        batch = self._announce(does, lines=lines)
+        body, headers = body_of(lines), {"DeltaForge-Exact": "true"} if does == "exact" else {}
 
         def put() -> None:
-            self._answered(batch, self.calls.insist("PUT", f"/inputs/pages/batches/{batch}", body, to=self._taker()))
+            self._answered(batch, self.calls.insist("PUT", f"/inputs/pages/batches/{batch}", body, to=self._taker(),
+                                                    headers=headers))
         twin = threading.Thread(target=put if self.dice.random() < 0.2 else None)
         twin.start()
         put()
@@ -117,6 +120,13 @@ class Writers:
         reply = self.calls.insist("PUT", f"/inputs/pages/batches/{used}", other, to=self._taker(), expected=(409,))
         self.calls.note("reused", reply, id=used, status=reply.status)
 
+    def poison(self) -> None:
+        """Sends a page on which a map throws, and may replace it while the run is about to quarantine it."""
+        url = f"poisoned/{self.dice.randrange(4)}"
+        for content in "poison|", self.dice.choice(("poison|", "sound|")):
+            self.submit([*self.some(120), Line(url, int(time.monotonic()), content, self.dice.getrandbits(60))])
+            time.sleep(2 * self.dice.random())
+
     def repair(self) -> None:
         """Quarantines a key that nobody else writes, ends that with noise, and sometimes rolls all back."""
         url = f"own/{self.dice.randrange(4)}"
@@ -135,29 +145,49 @@ class Writers:
             self._answered(batch, self.calls.insist("PUT", f"/rollbacks/{batch}?to={before}&confirm=true"))
 
     def run(self, mode: str = "auto") -> int:
-        reply = self.calls.insist("POST", f"/runs?mode={mode}", timeout=120)
+        reply = self.calls.insist("POST", f"/runs?mode={mode}", timeout=120, expected=(409,))
         answer = reply.json()
+        if answer.get("code") == "CANCELLED":
+            self.calls.note("cancelled run", reply)
+            return self.run(mode)
         self.calls.note("run", reply, version=answer["version"], input_version=answer["input_version"])
         return int(answer["version"])
 
+    def cancel(self, version: int) -> None:
+        """Cancels a verification, and whatever run is under way."""
+        with ThreadPoolExecutor(1) as pool:
+            verifying = pool.submit(
+                self.calls.once, "POST", f"/versions/{version}/verifications", timeout=120, expected=(409,))
+            time.sleep(3 * self.dice.random())
+            reply = self.calls.once("POST", "/cancellations", timeout=60, expected=(409,))
+        verdict = verifying.result()
+        # A 409 says that they have not stopped yet, as while the storage is silent.
+        self.calls.note("cancelled", reply, what=reply.json()["cancelled"] if reply.status == 200 else [],
+                        verdict=verdict.json() if verdict.status == 200 else None)
+
     def deploy(self) -> None:
-        """Changes the ranking or the input's function, and waits until that is live."""
+        """Changes the ranking or the input's function, consents only if asked to, and waits until that is live."""
         top, prefix = next(self._deployments)
         self.calls.note("deploying", top=top, prefix=prefix)
+        is_asked = False
 
         def is_deployed() -> bool:
+            nonlocal is_asked
             try:
                 sh(f". ./env; timeout 150 {self.product} deploy $DELTAFORGE_STORE --jar crawl.jar --pipeline Crawl "
-                   f"--param top={top} --param prefix={prefix} --reread pages")
+                   f"--param top={top} --param prefix={prefix} {'--reread pages' * is_asked}")
                 return True
             except (OSError, subprocess.SubprocessError) as failure:
                 self.calls.note("deploy failed", answer=str(failure))
+                is_asked |= "--reread" in str(failure)
                 return False
 
         def is_live() -> bool:
             reply = self.calls.once("GET", "/tables/about/rows")
             return reply.status == 200 and reply.json()["rows"] == [{"top": top, "prefix": prefix}]
-        self.calls.note("deployed", is_live=within(600, is_deployed) and within(600, is_live))
+        self.calls.note("deployed", is_live=within(600, is_deployed) and within(600, is_live),
+                        rereads=prefix != self._prefix, is_asked=is_asked)
+        self._prefix = prefix
 
     def _taker(self) -> str | None:
         return self.dice.choice(self._takers) if self._takers and self.dice.random() < 0.85 else None
