@@ -19,6 +19,7 @@ def lost(name, port, is_late, *flags):
     if is_late:
         df(*restore, *flags)
     status, _ = http("PUT", f"{server.url}/v1/inputs/in/batches/late", lines([{"id": "milk", "n": 2}]))
+    status or broken("the old server gave no answer")
     server.terminate()
     server.wait()
     if not is_late:

@@ -16,7 +16,8 @@ sh(
     " c/scratch/worker-3"
 )
 atexit.register(subprocess.run, ["umount", "-l", f"{WORK}/c/scratch/worker-3"])
-c = Cluster("c", "--every", "now")
+# Otherwise Spark's application, and so every executor, ends a minute after the first build.
+c = Cluster("c", "--every", "now", "--set", "spark.deltaforge.workers=executors")
 c.publishes(c.submit("first", pages(100)), 90) or broken("no first version")
 
 

@@ -40,6 +40,7 @@ df("init", "store", "--pipeline", "Fans", "--jar", JAR, "--partitions", "12")
 if control := problem("store"):
     broken("the control:", control)
 found = problem(cluster("--workers", "3", "--every", "off", "--partitions", "12", "--pipeline", "Fans", "--jar", JAR))
-starved = [log for log in glob.glob("cluster/**/*.log", recursive=True) if "OutOfMemoryError" in open(log).read()]
+logs = glob.glob("cluster/**/*.log", recursive=True)
+starved = [log for log in logs if "java.lang.OutOfMemoryError" in open(log).read()]
 found = found or starved and f"the heap ran out in {starved}"
 verdict(found, f"on a cluster: {found or 'the run is published'}")

@@ -4,7 +4,7 @@ fails, and its repeat asks for nothing, since Spark has marked them as on their 
 good, and get no task of any later run. The control has no failover. Needs root; runs in namespaces of its own."""
 import os
 import time
-from common import broken, verdict
+from common import broken, until, verdict
 from cluster_stress_lib import Cluster, pages, say
 
 SETTINGS = {"executors.max": 3, "executors.idle": "4s", "preferredWorkers": 1, "preferredWorkers.runBytes": "100k"}
@@ -43,7 +43,8 @@ def held_after_a_large_run(seed, failover):
 settles(40) == 1 or broken("the surplus of the start did not go back")
 held_after_a_large_run(1, False) == 1 or broken("the control")
 held = held_after_a_large_run(2, True)
-any(it["state"] == "alive" for it in c.processes("master")) or broken("no master took over")
+until(lambda: any(it["state"] == "alive" for it in c.processes("master")), 60) or broken("no master took over")
+held = max(held, settles(60))
 if held > 1:
     for _ in range(4):
         c.http("POST", "/v1/runs?mode=full")

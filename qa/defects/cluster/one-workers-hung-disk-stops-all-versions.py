@@ -2,7 +2,8 @@
 """One worker's scratch disk hangs, while its process goes on answering. A slow task is hedged only once half of
 a stage's tasks have finished, and so never in a stage of one task, such as the scan of a single batch. So the run
 waits for that disk without end, beside two idle workers. strace plays the disk. In the control three batches are
-pending, so that each stage has several tasks. Needs root, and strace."""
+pending, so that each stage has several tasks. It tries resident workers, and then Spark's executors, which take large
+runs. Needs root, and strace."""
 import subprocess
 import time
 from common import broken, verdict
@@ -10,13 +11,11 @@ from cluster_stress_lib import Cluster, pages, say
 
 PATIENCE = 60
 CALLS = "?rename,?renameat,?renameat2,pwrite64"
-c = Cluster("c", "--every", "off")
-c.submit("first", pages(300))
-c.http("POST", "/v1/runs")[0] == 200 or broken("no first version")
+ON_SPARK = "--set", "spark.deltaforge.workers=executors", "--set", "spark.deltaforge.preferredWorkers.runBytes=1"
 
 
-def run_ends(host, batches):
-    executor = next(it["pid"] for it in c.processes("ingest") if it["host"] == host)
+def run_ends(c, role, host, batches):
+    worker = next(it["pid"] for it in c.processes(role) if it["host"] == host)
     hang = subprocess.Popen(
         [
             "strace",
@@ -25,7 +24,7 @@ def run_ends(host, batches):
             "-o",
             "/dev/null",
             "-p",
-            str(executor),
+            str(worker),
             "-e",
             f"trace={CALLS}",
             "-e",
@@ -50,9 +49,18 @@ def run_ends(host, batches):
     return status == 200
 
 
-HOSTS = [it["host"] for it in c.processes("ingest")]
-all(run_ends(host, 3) for host in HOSTS[:1]) or broken("the control")
-held = all(run_ends(host, 1) for host in reversed(HOSTS))
+def holds(role, *options):
+    c = Cluster(role, "--every", "off", *options)
+    c.submit("first", pages(300))
+    c.http("POST", "/v1/runs")[0] == 200 or broken("no first version")
+    hosts = [it["host"] for it in c.processes(role)]
+    run_ends(c, role, hosts[0], 3) or broken("the control")
+    held = all(run_ends(c, role, host, 1) for host in reversed(hosts))
+    c.down()
+    return held
+
+
+held = holds("ingest") and holds("executor", *ON_SPARK)
 verdict(
     not held,
     (

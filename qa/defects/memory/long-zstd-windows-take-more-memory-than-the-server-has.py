@@ -5,6 +5,7 @@ counts that. The server grows beyond 4 GiB, where its container would be killed.
 with a window of 2 MiB. It needs 6.5 GB of memory, and about 60 s."""
 from common import broken, df, verdict
 from sources_lib import http, serve
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 LIMIT_MIB, PRODUCERS = 4096, 44
@@ -23,6 +24,10 @@ def zstd_frame(window_log, producer):
     return b"".join([*parts, block(raw, 0, b"", last=1)])
 
 
+def peak_mib_of(pid):
+    return int(next(it for it in open(f"/proc/{pid}/status") if it.startswith("VmHWM")).split()[1]) >> 10
+
+
 def peak_mib_after(window_log):
     def send(i):
         return http(
@@ -31,7 +36,9 @@ def peak_mib_after(window_log):
 
     with ThreadPoolExecutor(PRODUCERS) as pool:
         statuses = set(pool.map(send, range(PRODUCERS)))
-    peak = int(next(it for it in open(f"/proc/{server.pid}/status") if it.startswith("VmHWM")).split()[1]) >> 10
+    # The server's worker parses the uploads, and shares its container.
+    workers = subprocess.run(["pgrep", "-P", str(server.pid)], capture_output=True, text=True).stdout.split()
+    peak = sum(map(peak_mib_of, [server.pid, *(workers or broken("the server has no worker"))]))
     print(f"windows of {1 << window_log - 20} MiB: statuses {statuses}, and a peak of {peak} MiB", flush=True)
     return peak
 
