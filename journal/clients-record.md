@@ -56,7 +56,7 @@ If versions stop for two minutes, every JVM writes its threads to its log.
 
 ## Results
 
-Every run is listed. Each had 8 cores of a machine whose load was 50 to 480 on 32, and seed 2 shared them between both storages.
+Every run is listed. Seeds 1 and 2 had 8 cores of a machine whose load was 50 to 480 on 32, and seed 2 shared them between both storages. Seed 3 had 16, at a load of 60 to 150.
 
 | build | storage, seed | faults | batches | versions | lines of noise | reads compared | lost or wrong | other breaches |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -66,10 +66,16 @@ Every run is listed. Each had 8 cores of a machine whose load was 50 to 480 on 3
 | `40023d123` | S3, 2 | 12 | 1,656 | 134 | 67,849 | 21,039 | 0 | two versions in 335 s after all power failed |
 | `a2af88909` with the NameNode's restart | HDFS, 2 | 8 | 1,206 | 113 | 58,693 | 17,178 | 0 | none |
 | the same | S3, 2 | 10 | 1,106 | 96 | 56,803 | 12,964 | 0 | none |
+| `ccae520cd` with 0.4.0's number, and the added clients | S3, 3 | 6 | 717 | 256 | 35,461 | 10,036 | 0 | two, both of the new checks' making |
+| `e1f4d1fbb` | HDFS, 3 | 5 | 670 | 159 | 28,779 | 11,426 | 0 | none |
 
 - **An active NameNode that hears no DataNode stayed active,** since it still reached ZooKeeper and the journal. Nothing was accepted for the five minutes of the cut, and all went on by itself afterwards. The fault met it by chance, as the leader shared its machine, so it is now a fault of its own. The launcher now restarts such a NameNode, and ten more batches then took 40 s.
-- **The stall after the loss of power** came at a load of over 400, when Spark's executors were given up as silent. We think that they starved, but have not shown it. In the last run, at a load of about 150, the same fault took 76 s.
-- **The last two runs had only some of the faults,** for lack of time. On HDFS they lacked a dead leader, a frozen worker or NameNode, a leader without workers, empty disks and the loss of all power. On S3 they lacked a dead worker and a frozen leader.
+- **The stall after the loss of power** came at a load of over 400, when Spark's executors were given up as silent. We think that they starved, but have not shown it. In the next run, at a load of about 150, the same fault took 76 s.
+  With seed 3 it took 18 s. Reading the S3 client found [one way to stall for good](bugs/one-error-closes-the-s3-client-for-good.md), but that stall ended by itself, so its cause stays unknown.
+- **The last two runs of seed 2 had only some of the faults,** for lack of time. On HDFS they lacked a dead leader, a frozen worker or NameNode, a leader without workers, empty disks and the loss of all power. On S3 they lacked a dead worker and a frozen leader.
+- **Seed 3 only tried the added clients and faults,** with a lost zone, and a dead leader or the loss of all power. Runs before it had no exact lines, poison, pins, backups or cancellations.
+- **Noise can stand for a fetch that a rollback has undone,** presumably if it was judged before that rollback took effect. Our first check of exact lines forbade that, and 41 records failed it, all for that reason. The tables were right, and the guide allows an earlier fetch. So only an exact line redacts, and a rollback does not.
+- **`cancel` answers 409 if the work has not stopped after 30 s,** as it did while the bucket was silent. The record now expects that.
 - **The first two runs kept all versions,** and so missed clean-up.
 - **Hiding an arbitrary batch was a poor proof.** Twice no check noticed, as a small batch may be all noise, or be undone. With a large batch that ends a version, 85 and 1,134 checks fail in those records.
 
@@ -79,3 +85,4 @@ Every run is listed. Each had 8 cores of a machine whose load was 50 to 480 on 3
 - **A repeat with `--exact` was answered as a duplicate,** and so redacted nothing. It is now refused.
 - **A test that went with its mechanism hid the return of [a fixed bug](bugs/an-expired-debezium-topic-passed-if-first-read-as-plain.md).** Its case was still possible under the new rule.
 - **Fault tests grew looser without an edit.** They struck Spark's workers, which small runs no longer use. They now strike the ingest processes too.
+  Likewise the script for zstd's windows measured only the server, whose child now parses uploads. It now counts both.
