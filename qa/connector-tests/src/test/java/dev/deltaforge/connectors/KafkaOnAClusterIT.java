@@ -101,9 +101,14 @@ class KafkaOnAClusterIT {
     awaitBatches();
     cluster.start(Map.of());
 
+    Signals.kill(twoOf("ingest"));
+    awaitBatches();
+    cluster.start(Map.of());
+    awaitBatches();
+
     Signals.kill(leader());
-    Signals.kill(
-        cluster.daemons().stream().filter(it -> it.role().equals("worker")).limit(2).toList());
+    Signals.kill(twoOf("ingest"));
+    Signals.kill(twoOf("worker"));
     kafka.kill();
     kafka.start();
     cluster.start(Map.of());
@@ -150,6 +155,14 @@ class KafkaOnAClusterIT {
 
   private long batches() {
     return cli.json("source", "list", servers).at("/sources/0/source/batches").asLong();
+  }
+
+  /** The resident workers have the role "ingest", and Spark's have "worker". */
+  private List<Daemon> twoOf(String role) {
+    List<Daemon> two =
+        cluster.daemons().stream().filter(it -> it.role().equals(role)).limit(2).toList();
+    assertThat(two).hasSize(2);
+    return two;
   }
 
   private List<Daemon> leader() {
