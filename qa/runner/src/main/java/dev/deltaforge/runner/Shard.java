@@ -23,13 +23,22 @@ record Shard(Suite suite, List<TestMethod> methods, int seconds) {
 
   private static final int SEED_SHARE_SECONDS = 300;
 
-  /** Puts each test into exactly one shard, given the seconds of the slower classes. */
+  /**
+   * Puts each test into exactly one shard, given the seconds of the slower classes. A method that
+   * is listed too has its own shard, and is no part of its class's seconds.
+   */
   static List<Shard> divide(Suite suite, List<TestMethod> methods, Map<String, Integer> known) {
     List<Shard> shards = new ArrayList<>();
     List<TestMethod> shared = new ArrayList<>();
     int sharedSeconds = 0;
+    for (TestMethod method : methods) {
+      if (known.containsKey(method.fullName())) {
+        shards.add(new Shard(suite, List.of(method), known.get(method.fullName())));
+      }
+    }
     for (List<TestMethod> ofClass :
         methods.stream()
+            .filter(method -> !known.containsKey(method.fullName()))
             .collect(groupingBy(TestMethod::className, TreeMap::new, toList()))
             .values()) {
       int seconds = known.getOrDefault(ofClass.get(0).className(), suite.integration() ? 60 : 4);

@@ -20,6 +20,11 @@ record TestMethod(String id, Set<String> tags) {
     return UniqueId.parse(id).getSegments().get(1).getValue();
   }
 
+  /** Returns {@code CLASS#METHOD}, without the parameters. */
+  String fullName() {
+    return className() + "#" + UniqueId.parse(id).getLastSegment().getValue().split("\\(")[0];
+  }
+
   /** Whether the class has this simple name, in which a star stands for any characters. */
   boolean matches(String pattern) {
     return simpleClassName().matches(pattern.replace("*", ".*"));

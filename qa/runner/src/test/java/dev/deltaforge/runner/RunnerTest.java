@@ -32,6 +32,16 @@ class RunnerTest {
   }
 
   @Test
+  void aListedMethodHasItsOwnShardAndSeconds() {
+    List<TestMethod> methods = methods("SlowTest", 3);
+
+    assertThat(Shard.divide(suite(), methods, Map.of("SlowTest", 50, "SlowTest#m0", 900)))
+        .containsExactly(
+            new Shard(suite(), methods.subList(0, 1), 900),
+            new Shard(suite(), methods.subList(1, 3), 50));
+  }
+
+  @Test
   void anOrderedClassStaysWhole() {
     List<TestMethod> methods = methods("SlowTest", 7, "ordered");
 
