@@ -740,6 +740,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [One job's library changes another job's time zone](library-changes-the-live-jobs-time-zone.md)
 - [One long URL stopped the PostgreSQL sink of a large table](one-long-url-stops-the-postgres-sink-of-a-large-table.md)
 - [One long key stopped the PostgreSQL sink in a database that publishes](one-long-key-stops-the-postgres-sink-in-a-database-that-publishes.md)
+- [A sync lost a race to a step that had ended](a-sync-loses-a-race-to-a-step-that-has-ended.md)
 - [One long number in a key kept a core busy](long-number-in-a-key-hangs-a-server.md)
 - [One lost executor failed a sound deployment for good](lost-executor-fails-a-sound-deployment.md)
 - [One poison record held all uploads during a sound batch's calls](one-poison-record-holds-all-uploads-for-a-sound-batchs-calls.md)

@@ -495,6 +495,29 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
+  void aCommitThatArrivesWhileTheNextStepIsPlannedFailsNoSync() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    library.publish("a", "grey");
+    Gate.Hold commit = gate.holdAt(List.of("SET TRANSACTION ISOLATION"));
+    var old = CompletableFuture.runAsync(() -> sync(false), it -> new Thread(it).start());
+    commit.reached().join();
+    library.publish("b", "hen");
+    Gate.Hold begin = gate.holdAt(List.of("pg_terminate_backend"));
+    var next = CompletableFuture.runAsync(() -> sync(false), it -> new Thread(it).start());
+    begin.reached().join();
+
+    commit.isDelivered().complete(true);
+    old.join();
+    begin.isDelivered().complete(true);
+    next.join();
+
+    assertThat(server.sql("SELECT id || text FROM %sbooks ORDER BY id".formatted(name)))
+        .containsExactly("agrey", "bhen");
+  }
+
+  @Test
   void postgresRefusesOtherWritersEvenDuringACommit() throws Exception {
     add();
     library.publish("a", "red");

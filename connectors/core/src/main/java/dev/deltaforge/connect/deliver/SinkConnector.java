@@ -75,6 +75,13 @@ final class SinkConnector implements Connector {
         try {
           step(planner, sink, reloads);
         } catch (DeltaForgeException e) {
+          if (e.code() == ErrorCode.LOST_RACE
+              && unfinished == null
+              && planner.hasEarlierStepCommitted()) {
+            // Nobody has taken over. That commit may have been a dead process's last message.
+            catchUp(order);
+            return;
+          }
           // A version that the target can never hold must not keep it from one that mends that.
           if (passed >= wanted || !REFUSALS.contains(e.code())) {
             throw e;

@@ -88,6 +88,15 @@ final class StepPlanner {
     return before.step() > step.number() && !before.nonce().isEmpty();
   }
 
+  /** Returns whether the step that was under way has since committed, and no other has begun. */
+  boolean hasEarlierStepCommitted() throws Exception {
+    return !before.nonce().isEmpty()
+        && sink.checkpoint()
+            .map(Checkpoint::parse)
+            .filter(it -> it.step() == before.step() && it.nonce().isEmpty())
+            .isPresent();
+  }
+
   /** Returns the tables of a version that a sink wants, or throws if one is missing. */
   static List<Table> tablesOf(ConnectorSpec spec, Version version) {
     spec.fields().keySet().forEach(version::table);
