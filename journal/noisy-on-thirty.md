@@ -33,3 +33,7 @@ The next trial should offer 25 MB a second, keep fewer versions, and count the l
 After 28 minutes, under that overload, we destroyed a zone: ten workers, a control machine, and the leader. This build lacked [the final placement of blocks](resident-on-250.md#a-lost-zone-stalled-the-namenode).
 Another server led after about 3 s, and had written to the batch log 2 s later. The next version took 297 s, against 108 before, on two thirds of the workers and beside HDFS's copying. No full run was needed.
 We stopped the senders after three and a half minutes, and all 7,272 accepted batches were published five minutes later. `verify` then agreed on all four tables.
+
+## The second trial
+
+Its questions: at 24 MB a second for each worker, and with ten kept versions, do the backlog and the disks level off? What does a GB cost in WARC? And what does [the order row of each noise line](ignoring-noise.md) add?
