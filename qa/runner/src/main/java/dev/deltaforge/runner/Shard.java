@@ -43,7 +43,7 @@ record Shard(Suite suite, List<TestMethod> methods, int seconds) {
             .values()) {
       int seconds = known.getOrDefault(ofClass.get(0).className(), suite.integration() ? 60 : 4);
       if (ofClass.get(0).tags().contains("seeded")
-          && suite.jvmOptions().contains("-DallSeeds=true")) {
+          && (suite.integration() || suite.jvmOptions().contains("-DallSeeds=true"))) {
         for (int share = 0; share < SEED_SHARES; share++) {
           Suite ofShare = suite.withOptions("-DseedShares=" + SEED_SHARES, "-DseedShare=" + share);
           shards.add(new Shard(ofShare, ofClass, SEED_SHARE_SECONDS));

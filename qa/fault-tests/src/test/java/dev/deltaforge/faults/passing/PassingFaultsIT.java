@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * -Dseed=N}, which fixes the steps and the faults, but not the servers' timing.
  */
 @Tag("long")
+@Tag("seeded")
 class PassingFaultsIT {
   private static final int SERVERS = 3;
   private static final int ALL_SERVERS = (1 << SERVERS) - 1;
@@ -39,7 +40,11 @@ class PassingFaultsIT {
   static LongStream seeds() {
     Long only = Long.getLong("seed");
     return only == null
-        ? LongStream.range(0, Integer.getInteger("seeds", 10))
+        ? LongStream.range(0, Integer.getInteger("seeds", 16))
+            .filter(
+                seed ->
+                    seed % Integer.getInteger("seedShares", 1)
+                        == Integer.getInteger("seedShare", 0))
         : LongStream.of(only);
   }
 

@@ -108,7 +108,7 @@ final class Story {
 
   private void reload() {
     call("POST /sinks/db/syncs?reload=true");
-    call("POST /sources/files/syncs?reload=true");
+    call("POST /sources/files/syncs?reload=true&confirm=overwrite");
     orders.putAll(ofFiles);
     submit("orders", Map.of(anyKeyOf(ofFiles), ++count));
   }
