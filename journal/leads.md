@@ -23,6 +23,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: a cleaner that comes before the guard's first walk of a scratch folder is missed. The record budget does not stop a constructor that loops only when it is read back.
 - Read: a revoked restore can leave a stale `.next-logs`.
 - Seen: after a loss of power, clean-up kept old versions for six minutes. A dead process's lease would explain it.
+- Seen (`RandomDeploymentsTest`, seed 135): a snapshot whose line is older than its key's is refused although the live job sees an equal record, if a waiting job's fields gave the two other fingerprints. `--reset-order` gets past it. To compare bodies would need random reads of the upload. That test now tolerates this one refusal.
 
 ## Limits of the newer parts
 
@@ -89,7 +90,6 @@ YARN and a real Spark installation under faults; TLS on a cluster; an upgrade on
 - An open file that is named by a hard link outside the inbox is copied like any file outside it, and nothing is taken or deleted.
 - `export --input` gives the kept records, so a check that the job has gained since refuses that batch, and names the line. Nothing is lost.
 - `submit --spark` parses on executors only if every location is a URL. A confirmed snapshot deletes pages whose fetch got a 503 because that is what `--confirm` asks for; without it, it is refused.
-- Seen (`RandomDeploymentsTest`, seed 135): a snapshot whose line is older than its key's is refused although the live job sees an equal record, if a waiting job's fields gave the two other fingerprints. `--reset-order` gets past it. To compare bodies would need random reads of the upload.
 - A quarantine without a fingerprint makes one pass over the pending keys: 5 s for 3,000 batches of 1,000 records, on a busy machine.
 - A costly map whose service always refuses one value fails each run within its attempts, and says so. Once the record is quarantined by hand, the next run publishes.
 - By reading only: on HDFS, an older backup that is renamed onto a deleted store's name, and then renamed again, is refused because of the dead store's claim. The claims are the same if the replaced store itself comes back, which must be refused. The message names the way out, a `backup` to a new name.
