@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
- * Compares what two builds pay for each kind of refresh. Both servers are up at once on the same
+ * Compares what builds pay for each kind of refresh. All servers are up at once on the same
  * cores and take each batch in turn, so a change in the machine's speed strikes them alike.
  */
 @Command(
@@ -43,8 +44,9 @@ public final class RefreshesCommand implements Callable<Integer> {
   @Option(
       names = "--against",
       paramLabel = "FOLDER",
-      description = "Another checkout or distribution, which takes each batch in turn.")
-  Path against;
+      split = ",",
+      description = "Other checkouts or distributions, which take each batch in turn.")
+  List<Path> against = List.of();
 
   @Option(
       names = "--of",
@@ -79,11 +81,15 @@ public final class RefreshesCommand implements Callable<Integer> {
       return costs.stream().mapToDouble(Cost::coreS).average().orElseThrow();
     }
 
+    double meanWaitS() {
+      return costs.stream().mapToDouble(Cost::wallS).average().orElseThrow();
+    }
+
     String summary() {
       return Report.format(
-          "%.3f core-s, %.2f s, %.1f MB written, %d MB of memory, %d MB of disk",
+          "%.3f core-s, %.3f s, %.1f MB written, %d MB of memory, %d MB of disk",
           meanCoreS(),
-          costs.stream().mapToDouble(Cost::wallS).average().orElseThrow(),
+          meanWaitS(),
           costs.stream().mapToDouble(Cost::writtenBytes).average().orElseThrow() / 1e6,
           costs.get(costs.size() - 1).peakBytes() / 1_000_000,
           DataFolders.size(store.toFile()) / 1_000_000);
@@ -96,9 +102,7 @@ public final class RefreshesCommand implements Callable<Integer> {
     Path scratch = logs.resolve("data");
     Machine machine = setup.announce(logs);
     List<Machine> builds = new ArrayList<>();
-    if (against != null) {
-      builds.add(machine.running(against));
-    }
+    against.forEach(checkout -> builds.add(machine.running(checkout)));
     builds.add(measured == null ? machine : machine.running(measured));
     try {
       Workload workload = setup.workload(loads, scratch, FILES, Compression.GZ);
@@ -170,7 +174,7 @@ public final class RefreshesCommand implements Callable<Integer> {
         servers.stream().map(server -> server.driver.digests()).distinct().count() == 1,
         "The servers' tables differ after a %s.",
         step.load());
-    Collections.reverse(servers);
+    Collections.rotate(servers, 1);
   }
 
   private void idle(List<Running> servers) throws InterruptedException {
@@ -183,15 +187,19 @@ public final class RefreshesCommand implements Callable<Integer> {
     report("idle for " + idleS + " s", servers);
   }
 
+  /** Prints the first server's costs, and each other's with its shares of the first's. */
   private static void report(String load, List<Running> servers) {
     Running first = servers.get(0);
-    Running ours = servers.get(servers.size() - 1);
-    System.out.println(
-        first == ours
-            ? load + ": " + ours.summary()
-            : Report.format(
-                "%s: share %.2f; old %s; new %s",
-                load, ours.meanCoreS() / first.meanCoreS(), first.summary(), ours.summary()));
+    StringJoiner line = new StringJoiner("; ", load + ": ", "").add(first.summary());
+    for (Running other : servers.subList(1, servers.size())) {
+      line.add(
+          Report.format(
+              "share %.2f, of the wait %.2f: %s",
+              other.meanCoreS() / first.meanCoreS(),
+              other.meanWaitS() / first.meanWaitS(),
+              other.summary()));
+    }
+    System.out.println(line);
     servers.forEach(server -> server.costs.clear());
   }
 }
