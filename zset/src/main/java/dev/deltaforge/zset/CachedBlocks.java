@@ -144,7 +144,7 @@ final class CachedBlocks extends BlockCache.Entry {
 
     private final Deque<ByteBuffer> free = new ArrayDeque<>();
     private long allocatedBytes;
-    private boolean atLimit;
+    private volatile boolean atLimit;
 
     /** Returns how much direct memory the JVM allows in all. */
     static long limitBytes() {
@@ -153,19 +153,32 @@ final class CachedBlocks extends BlockCache.Entry {
       return chosen > 0 ? chosen : Runtime.getRuntime().maxMemory();
     }
 
-    /** Returns a page with any content, or null if the JVM allows no more direct memory. */
-    synchronized ByteBuffer take() {
-      if (free.isEmpty() && !atLimit) {
-        try {
-          ByteBuffer slab = ByteBuffer.allocateDirect(PAGES_AT_ONCE * PAGE_BYTES);
-          allocatedBytes += slab.capacity();
-          for (int page = 0; page < PAGES_AT_ONCE; page++) {
-            free.add(slab.slice(page * PAGE_BYTES, PAGE_BYTES));
-          }
-        } catch (OutOfMemoryError limit) {
-          // Each refusal costs a full collection, so the pool stays as large as it is.
-          atLimit = true;
-        }
+    /**
+     * Returns a page with any content, or null if the JVM allows no more direct memory. To touch
+     * fresh memory is slow, so no lock is held meanwhile.
+     */
+    ByteBuffer take() {
+      ByteBuffer page = poll();
+      if (page != null || atLimit) {
+        return page;
+      }
+      try {
+        return add(ByteBuffer.allocateDirect(PAGES_AT_ONCE * PAGE_BYTES));
+      } catch (OutOfMemoryError limit) {
+        // Each refusal costs a full collection, so the pool stays as large as it is.
+        atLimit = true;
+        return poll();
+      }
+    }
+
+    private synchronized ByteBuffer poll() {
+      return free.poll();
+    }
+
+    private synchronized ByteBuffer add(ByteBuffer slab) {
+      allocatedBytes += slab.capacity();
+      for (int page = 0; page < PAGES_AT_ONCE; page++) {
+        free.add(slab.slice(page * PAGE_BYTES, PAGE_BYTES));
       }
       return free.poll();
     }
