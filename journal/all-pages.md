@@ -158,6 +158,7 @@
 - [Lists, and rankings on bytes](lists.md)
 - [Handling each row less often](rows-less-often.md)
 - [A tick in two JVMs](two-jvms.md)
+- [The waits of two JVMs](waits-of-two-jvms.md)
 - [One saved copy of a join's side](shared-join-sides.md)
 - [Narrow rows](narrow-rows.md)
 - [Sorting once, and sharing a sort](sorting-once.md)
