@@ -11,6 +11,9 @@ public final class TaskHost implements AutoCloseable {
   /** A task is not worth starting for less input than this. */
   private static final long LEAST_SHARD_BYTES = 512 << 10;
 
+  /** Of only two shards, one often has most of the work (journal/waits-of-two-jvms.md). */
+  private static final int LEAST_PARALLEL_SHARDS = 4;
+
   /** Threads with this much input each take it in several tasks, so that they end together. */
   private static final long LONG_SHARD_BYTES = 64 << 20;
 
@@ -72,7 +75,8 @@ public final class TaskHost implements AutoCloseable {
 
   /** As {@link dev.deltaforge.engine.task.Runner#shards}, for one host with so many threads. */
   public static int shards(int threads, long inputBytes, int partitions) {
-    long worthwhile = Math.max(1, inputBytes / LEAST_SHARD_BYTES);
+    long filled = inputBytes / LEAST_SHARD_BYTES;
+    long worthwhile = filled < 2 ? 1 : Math.max(LEAST_PARALLEL_SHARDS, filled);
     long each = Math.min(MOST_TASKS_A_THREAD, 1 + inputBytes / threads / LONG_SHARD_BYTES);
     long shards =
         worthwhile < threads ? Long.highestOneBit(worthwhile) : threads * Long.highestOneBit(each);
