@@ -252,6 +252,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A leader that no executor reached gave way late](a-leader-that-no-executor-reaches-gives-way-late.md)
 - [A leader that no executor reached kept the lead for minutes](a-leader-that-no-executor-reaches-keeps-the-lead.md)
 - [A recrawl with few changes left the preferred workers](a-recrawl-with-few-changes-leaves-the-preferred-workers.md)
+- [A server on YARN started without its second executor](a-server-on-yarn-starts-without-its-second-executor.md)
 - [A sick worker kept its tasks, and an heir stayed cold](a-sick-worker-keeps-its-tasks-and-an-heir-stays-cold.md)
 - [A leader that sees another folder skips files and reorders them](a-leader-that-sees-another-folder-skips-files-and-reorders-them.md)
 - [A leader whose puts were lost stopped uploads at all servers](a-leader-whose-puts-are-lost-stops-uploads-at-all-servers.md)

@@ -20,9 +20,15 @@ public final class StartupWait {
 
   private static final int LATE_SHARE = 40;
 
+  private final long leastGapMillis;
   private int cores;
   private long gapMillis;
   private Duration deadline = TIMEOUT_FOR_THE_FIRST;
+
+  /** On a shared cluster the first one's start may have been under way long before the wait. */
+  public StartupWait(boolean isShared) {
+    leastGapMillis = isShared ? MOST_GAP_MILLIS : LEAST_GAP_MILLIS;
+  }
 
   /**
    * Returns how long an application waits once it has lost all its executors. A new one may fare
@@ -44,7 +50,7 @@ public final class StartupWait {
   public boolean areAwaited(Duration waited, int coresHere, int coresExpected) {
     if (coresHere > cores) {
       if (cores == 0) {
-        gapMillis = Math.max(LEAST_GAP_MILLIS, Math.min(MOST_GAP_MILLIS, waited.toMillis()));
+        gapMillis = Math.max(leastGapMillis, Math.min(MOST_GAP_MILLIS, waited.toMillis()));
       }
       cores = coresHere;
       deadline = waited.plusMillis(gapMillis);

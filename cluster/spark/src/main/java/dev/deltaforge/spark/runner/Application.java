@@ -182,7 +182,7 @@ final class Application implements AutoCloseable {
   }
 
   private void awaitExecutors(ClusterOffer offer, ExecutorWait wait) {
-    StartupWait ofAll = new StartupWait();
+    StartupWait ofAll = new StartupWait(pool.isPresent());
     long start = System.nanoTime();
     Duration offeredAfter = Duration.ZERO;
     while (!spark.isStopped() && !Thread.currentThread().isInterrupted()) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class StartupWaitTest {
-  private final StartupWait startup = new StartupWait();
+  private final StartupWait startup = new StartupWait(/* isShared= */ false);
 
   @ParameterizedTest
   @CsvSource({
@@ -29,6 +29,15 @@ class StartupWaitTest {
     assertThat(startup.areAwaited(ofSeconds(8), 19, 20)).isTrue();
     assertThat(startup.areAwaited(ofSeconds(15), 19, 20)).isTrue();
     assertThat(startup.areAwaited(ofSeconds(16), 20, 20)).isFalse();
+  }
+
+  @Test
+  void aSharedClustersNextContainerIsWaitedForThoughTheFirstSeemedQuick() {
+    StartupWait shared = new StartupWait(/* isShared= */ true);
+
+    assertThat(shared.areAwaited(ofSeconds(2), 1, 2)).isTrue();
+    assertThat(shared.areAwaited(ofSeconds(7), 1, 2)).isTrue();
+    assertThat(shared.areAwaited(ofSeconds(13), 1, 2)).isFalse();
   }
 
   @Test
