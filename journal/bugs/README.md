@@ -71,6 +71,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A chain of a thousand maps overflowed the stack](a-chain-of-a-thousand-maps-overflows-the-stack.md)
 - [A chain of splits exhausted the heap](chain-of-splits-exhausts-the-heap.md)
 - [A chained input never gets its new field](a-chained-input-never-gets-its-new-field.md)
+- [A change of the key nulled a large array, under a false declaration](debezium-nulls-an-array-when-its-key-changes.md)
 - [A change of the log level kept stale rows](deploy-keeps-stale-rows-after-a-change-of-log-level.md)
 - [A change to a large array was seen until a later row undid it](a-change-to-a-large-array-that-a-later-row-undoes-is-seen.md)
 - [A changed ZooKeeper secret left no leader](changed-zookeeper-secret-leaves-no-leader.md)
@@ -135,7 +136,6 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A delete marker in another letter case was ignored without a word](a-marker-in-another-case-is-ignored-without-a-word.md)
 - [A delete missed a row in a PostgreSQL partition](a-delete-misses-a-row-in-a-postgres-partition.md)
 - [A delete removed the wrong row under another replica identity](debezium-deletes-the-wrong-row-under-another-replica-identity.md)
-- [A change of the key nulled a large array, under a false declaration](debezium-nulls-an-array-when-its-key-changes.md)
 - [A delete under another key converter deleted nothing](a-debezium-delete-under-another-key-deletes-nothing.md)
 - [A deployment during a takeover left no store open](a-deployment-during-a-takeover-leaves-no-store-open.md)
 - [A deployment forgot the payloads that came during its build](a-deployment-forgets-the-payloads-that-came-during-its-build.md)
@@ -530,6 +530,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A stylesheet that included one from a service mixed rows](a-stylesheet-that-includes-one-from-a-service-mixes-rows.md)
 - [A stylesheet with a stamp could not run on Spark](a-stylesheet-with-a-stamp-cannot-run-on-spark.md)
 - [A sum that overflowed was published as a negative number](a-sum-that-overflows-is-published-as-a-negative-number.md)
+- [A sync lost a race to a step that had ended](a-sync-loses-a-race-to-a-step-that-has-ended.md)
 - [A takeover of a served copy loses the last batches](a-takeover-of-a-served-copy-loses-the-last-batches.md)
 - [A takeover that came before its file is refused for good](a-takeover-that-came-before-its-file-is-refused-for-good.md)
 - [A takeover under load seals the store and cannot finish](a-takeover-under-load-seals-the-store-and-cannot-finish.md)
@@ -741,7 +742,6 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [One job's library changes another job's time zone](library-changes-the-live-jobs-time-zone.md)
 - [One long URL stopped the PostgreSQL sink of a large table](one-long-url-stops-the-postgres-sink-of-a-large-table.md)
 - [One long key stopped the PostgreSQL sink in a database that publishes](one-long-key-stops-the-postgres-sink-in-a-database-that-publishes.md)
-- [A sync lost a race to a step that had ended](a-sync-loses-a-race-to-a-step-that-has-ended.md)
 - [One long number in a key kept a core busy](long-number-in-a-key-hangs-a-server.md)
 - [One lost executor failed a sound deployment for good](lost-executor-fails-a-sound-deployment.md)
 - [One poison record held all uploads during a sound batch's calls](one-poison-record-holds-all-uploads-for-a-sound-batchs-calls.md)

@@ -38,7 +38,9 @@ final class SparkSql implements AutoCloseable {
             List.of(
                 System.getProperty("java.home") + "/bin/java",
                 "@../../dist/spark/jvm.options",
+                "-Xms1g",
                 "-Xmx2g",
+                "-XX:+UseParallelGC",
                 "-XX:TieredStopAtLevel=1",
                 "-XX:ReservedCodeCacheSize=256m",
                 "-cp",
@@ -71,7 +73,15 @@ final class SparkSql implements AutoCloseable {
         "databricks.delta.snapshotPartitions=1",
         "databricks.delta.retentionDurationCheck.enabled=false",
         "sql.sources.parallelPartitionDiscovery.parallelism=1",
-        "sql.codegen.wholeStage=false");
+        // Each commit runs dozens of tiny queries, so planning and compiling take most of its time.
+        "sql.adaptive.enabled=false",
+        "sql.artifact.isolation.enabled=false",
+        "sql.codegen.cache.maxEntries=2000",
+        "sql.codegen.factoryMode=NO_CODEGEN",
+        "sql.codegen.wholeStage=false",
+        "sql.maxPlanStringLength=100",
+        "sql.ui.explainMode=simple",
+        "broadcast.compress=false");
   }
 
   /** Returns the settings of a catalog {@code rest}. */
