@@ -67,11 +67,37 @@ Each figure is a share of `d0316ed3`'s core-seconds, for 8,000 generated web pag
 | DuckDB's rerun of 4 ticks' pages | | | 19.2, 17.3, 19.3 | |
 
 **The second column also had longer to warm up:** 8 large ticks against 4, and 12 before the realistic ones. Those 8 themselves had shares of 0.67 to 0.70, against 0.77 to 0.84 for the first 4 before. So a part of the gain is the compilers', who work in two JVMs now.
-The medians just meet the musts, and all goals but that for the bytes are missed. We have not compared a cluster of 8 workers with the old one. Peak memory is 1.07 to 1.27 times the old server's, which misses its limit of 1.1.
+The medians just meet the musts, and all goals but that for the bytes are missed. Peak memory is 1.07 to 1.27 times the old server's, which misses its limit of 1.1.
 
 `noisy:50` really changes 41% of its pages, and the usual tick 1.6%. The two give 1.3 to 1.5 ms for a noisy fetch and 4.0 to 4.4 ms for a changed one, and a day costs as much as the rerun at 31 to 34% changed. An equal fetch costs 0.7 ms in a quiet recrawl, and about 1.2 ms among noisy ones, where lines are not recognized.
 
 On 8,000 copies of 390 pages saved from the open web, one round at `40023d123` on a crowded machine gave 0.69 for noisy ticks and 0.87 for realistic ones. Its tables equalled those of a rerun in which jsoup parsed every page.
+
+### Again, and on 8 workers
+
+These are three rounds at `15a633d92`, which has `StandIn`, on 32 otherwise idle cores of an AMD EPYC. The four pairs of servers ran side by side, as above.
+
+| load | share | core-seconds | must |
+| --- | --- | --- | --- |
+| a noisy tick of 2,000 pages | 0.66, 0.60, 0.63 | 2.62, 2.86, 2.53 | 0.6, missed |
+| a noisy tick of 333 pages | 0.64, 0.61, 0.61 | 0.57, 0.53, 0.52 | 0.65 |
+| the bytes that either writes | 0.022 to 0.028 | | 0.06 |
+| a realistic tick | 0.73, 0.70, 0.75 | 3.10, 3.01, 2.84 | 0.75 |
+| a noisy tick that keeps every byte | 0.90, 0.90, 0.93 | 3.84, 4.14, 3.49 | 0.85, missed |
+| DuckDB's rerun | | 15.9, 14.6, 15.8 | |
+
+The ranges overlap the earlier ones, so they show no cost of `StandIn`, though we did not time it alone. DuckDB was a sixth cheaper this time, which raised a day's cost in reruns.
+
+`qa/benchmarks/run recrawl --pages 12000 --seed 4801 --loads cosmeticx6` then sent 2 GB a crawl to 8 local workers. The two commits alternated. Each ran JSON Lines and WARC side by side, on 16 cores each. A cell is the mean of the last two crawls.
+
+| | `d0316ed3` | with the noise ignored | share | must |
+| --- | --- | --- | --- | --- |
+| core-seconds a GB, JSON Lines | cut short, 34.5, 31.9 | 15.3, 13.7, 12.1 | 0.40, 0.38 | 0.55 |
+| core-seconds a GB, WARC | cut short, 36.8, 33.9 | 16.5, 14.4, 14.7 | 0.39, 0.43 | 0.55 |
+| bytes that DataNodes write for each byte of the pages | 0.65 to 0.67 | 0.031 to 0.042 | 0.05 to 0.06 | 0.12 |
+
+The old commit's first round met our limit of 230 s. Its last whole crawls cost 42.5 and 54.2, against 14.8 and 17.8 for the same crawls of the new one. All runs that ended had equal digests.
+One WARC crawl read 4.3, with minus 10 for the Spark workers, and counts above without that role. Spark's application ends a minute after the build, and the meter probably lost an executor's times as it exited.
 
 ## Following the profile
 
