@@ -14,9 +14,14 @@ public final class Signals {
   public static Cure kill(List<Daemon> victims) {
     List<ProcessHandle> processes = processesOf(victims);
     processes.forEach(ProcessHandle::destroyForcibly);
-    Clock.await(
-        "the end of " + victims, () -> processes.stream().noneMatch(ProcessHandle::isAlive));
+    Clock.await("the end of " + victims, () -> processes.stream().allMatch(Signals::hasEnded));
     return Cure.NONE;
+  }
+
+  /** A frozen parent cannot collect its dead child, which counts as alive until then. */
+  private static boolean hasEnded(ProcessHandle process) {
+    return !process.isAlive()
+        || (!Daemon.runs(process) && process.parent().filter(Signals::isStopped).isPresent());
   }
 
   public static Cure freeze(List<Daemon> victims) {
