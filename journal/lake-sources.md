@@ -46,6 +46,10 @@ Spark wrote 5 million rows of five columns as an Iceberg table of 20 files, and 
 
 Two thirds of a warm change go to the source, before the run. It reads every touched file's key column, once to check the keys and once for the deletes, so start there. Delta was not measured.
 
+## Against Spark
+
+Both sources equalled Spark's own reading through 300 random commits, on a cluster where a leader, a worker or an ingest process was killed 12 times (`LakeSourcesOnAClusterIT`). Delta's earlier attempts had run out of time on an overloaded machine.
+
 ## Not tested
 
-Files on HDFS, and a Delta table in a bucket. Of the comparisons over 300 commits, only those of Iceberg have run to their end, with and without kills. Those of Delta ran out of time on an overloaded machine, without a difference until then.
+Files on HDFS, and a Delta table in a bucket.
