@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Finishes the work that a release left undone in a store. */
 class ReleasedWorkTest extends UpgradeChecks {
   @ParameterizedTest
-  @ValueSource(ints = {6, 7})
+  @ValueSource(ints = {6, 7, 8})
   void aHoldIsApprovedByItsIdAndPublishesItsMarkers(int format) throws IOException {
     ReleasedStore released = ReleasedStore.unpack(format, "held", folder);
     Path store = released.path();
@@ -31,7 +31,7 @@ class ReleasedWorkTest extends UpgradeChecks {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7})
+  @ValueSource(ints = {6, 7, 8})
   void orderValuesOfRecordsAndOfDeletesStillBeatOlderLines(int format) throws IOException {
     ReleasedStore released = ReleasedStore.unpack(format, "held", folder);
     Path store = released.path();
@@ -49,7 +49,7 @@ class ReleasedWorkTest extends UpgradeChecks {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7})
+  @ValueSource(ints = {6, 7, 8})
   void aConsumerKeepsItsVersion(int format) throws IOException {
     ReleasedStore released = ReleasedStore.unpack(format, "held", folder);
 
@@ -61,7 +61,7 @@ class ReleasedWorkTest extends UpgradeChecks {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7})
+  @ValueSource(ints = {6, 7, 8})
   void aSlicedBuildThatWasKilledIsFinished(int format) throws IOException {
     Path store = ReleasedStore.unpack(format, "sliced", folder).path();
 
@@ -69,6 +69,45 @@ class ReleasedWorkTest extends UpgradeChecks {
 
     assertThat(latest(store)).extracting(it -> it.get("item")).hasSize(120).doesNotHaveDuplicates();
     run("verify", store).succeeded();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = 8)
+  void aLoopOverSavedRowsGoesOnAfterIgnoredNoise(int format) throws IOException {
+    ReleasedStore released = ReleasedStore.unpack(format, "noisy", folder);
+    Path store = released.path();
+    assertKeptVersionsReadTheSame(released, store);
+    assertRepeatsAreDuplicates(released, store);
+
+    json("run", store);
+    assertThat(roots(store)).containsExactly(0, 0, 0, 0, 4, 4, 0, 0);
+
+    String cut = "{\"id\": 1, \"parent\": -1, \"token\": \"next\"}\n";
+    json("submit", store, Files.writeString(folder.resolve("next.jsonl"), cut));
+    json("run", store, "--mode", "incremental");
+    assertThat(roots(store)).containsExactly(0, 1, 1, 1, 4, 4, 1, 1);
+    run("verify", store).succeeded();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = 8)
+  void viewsInSqlTakeTheirPendingBatch(int format) throws IOException {
+    ReleasedStore released = ReleasedStore.unpack(format, "views", folder);
+    Path store = released.path();
+    assertKeptVersionsReadTheSame(released, store);
+
+    json("run", store);
+
+    assertThat(export(store, "--table=authors").get("authors"))
+        .extracting(it -> it.get("notes") + " up to " + it.get("latest"))
+        .containsExactly("5 up to 12", "3 up to 7", "2 up to 8");
+    run("verify", store).succeeded();
+  }
+
+  private List<Integer> roots(Path store) throws IOException {
+    return export(store, "--table=roots").get("roots").stream()
+        .map(it -> it.get("root").asInt())
+        .toList();
   }
 
   private List<JsonNode> latest(Path store) throws IOException {

@@ -1,7 +1,11 @@
 package dev.deltaforge.connectors;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.deltaforge.faults.product.Shell;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +33,19 @@ final class ReleasedConnectors {
 
   /** Takes a built source tree of a release, and the archive to write. */
   public static void main(String[] arguments) throws Exception {
-    Path tree = Path.of(arguments[0]);
+    try (var unused = lockHome()) {
+      archive(Path.of(arguments[0]), arguments[1]);
+    }
+  }
+
+  /** Waits until no other process uses {@link #HOME}, and keeps it until the channel is closed. */
+  static FileChannel lockHome() throws IOException {
+    FileChannel lock = FileChannel.open(Path.of(HOME + ".lock"), CREATE, WRITE);
+    lock.lock();
+    return lock;
+  }
+
+  private static void archive(Path tree, String archive) throws Exception {
     Files.createDirectory(HOME);
     Path classes = Files.createDirectory(HOME.resolve("classes"));
     Path api = tree.resolve("api/target/classes");
@@ -54,8 +70,7 @@ final class ReleasedConnectors {
       database.client("pg_dump", "--inserts", "-f", HOME.resolve("database.sql"));
     }
     String members = "store upstream watched lake kafka/data search/data database.sql";
-    Shell.run(
-        "sh", "-c", "tar czSf \"$0\" --format=posix -C \"$1\" " + members, arguments[1], HOME);
+    Shell.run("sh", "-c", "tar czSf \"$0\" --format=posix -C \"$1\" " + members, archive, HOME);
     Shell.run("rm", "-r", HOME);
   }
 

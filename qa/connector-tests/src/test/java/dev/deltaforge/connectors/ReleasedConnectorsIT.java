@@ -3,8 +3,6 @@ package dev.deltaforge.connectors;
 import static dev.deltaforge.connectors.ReleasedConnectors.HOME;
 import static dev.deltaforge.connectors.ReleasedConnectors.STORE;
 import static dev.deltaforge.connectors.ReleasedConnectors.line;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -30,8 +28,7 @@ class ReleasedConnectorsIT {
 
   @BeforeEach
   void lock() throws Exception {
-    lock = FileChannel.open(Path.of(HOME + ".lock"), CREATE, WRITE);
-    lock.lock();
+    lock = ReleasedConnectors.lockHome();
   }
 
   private static void unpack(int format) throws Exception {
@@ -49,7 +46,7 @@ class ReleasedConnectorsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7})
+  @ValueSource(ints = {6, 7, 8})
   void everySourceAndSinkGoesOnWithoutAPauseOrASecondReload(int format) throws Exception {
     unpack(format);
     try (var lake = new PyIceberg(Map.of());
@@ -57,8 +54,10 @@ class ReleasedConnectorsIT {
         var broker = new KafkaBroker(HOME.resolve("kafka"));
         var search = new OpenSearchServer(HOME.resolve("search"))) {
       database.client("psql", "-v", "ON_ERROR_STOP=1", "-f", HOME.resolve("database.sql"));
-      // A table without the trigger is loaded once, which undoes this.
-      database.sql("INSERT INTO files VALUES (99, 'stray')");
+      if (format < 8) {
+        // A table without the trigger is loaded once, which undoes this.
+        database.sql("INSERT INTO files VALUES (99, 'stray')");
+      }
       List<String> indexes = search.tables("files");
       for (String kind : List.of("source", "sink")) {
         assertThat(
