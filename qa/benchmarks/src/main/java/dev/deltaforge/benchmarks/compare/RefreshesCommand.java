@@ -27,8 +27,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
- * Compares what builds pay for each kind of refresh. All servers are up at once on the same
- * cores and take each batch in turn, so a change in the machine's speed strikes them alike.
+ * Compares what builds pay for each kind of refresh. All servers are up at once on the same cores
+ * and take each batch in turn, so a change in the machine's speed strikes them alike.
  */
 @Command(
     name = "refreshes",
