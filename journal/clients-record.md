@@ -52,11 +52,14 @@ If versions stop for two minutes, every JVM writes its threads to its log.
 - Our own clients, and so their hedged uploads. Requests are plain HTTP, with one token and no TLS.
 - Stock Spark, YARN, Kubernetes, Amazon's S3, a bucket that answers with errors, upgrades, and adding or retiring workers.
 - Two faults at once, a second loss of disks before HDFS has copied, and over six workers, so neither relays nor the grid.
-- Any time. The machine was shared, and a fault may hold up versions for five minutes before it counts.
+- A loss of power to MinIO, and a rollback without `confirm`.
+- Any time, and so the brief's hot keys. The machine was shared, and a fault may hold up versions for five minutes before it counts.
+- A stall that a cancellation ends, since a client cancels about every 45 s.
+- That each client ever succeeded, and that runs stay incremental. Read the report's counts and the versions' modes.
 
 ## Results
 
-Every run is listed. Seeds 1 and 2 had 8 cores of a machine whose load was 50 to 480 on 32, and seed 2 shared them between both storages. Seed 3 had 16, at a load of 60 to 150.
+Every run is listed. Seeds 1 and 2 had 8 cores of a machine whose load was 50 to 480 on 32, and seed 2 shared them between both storages. Seed 3 had 16, at a load of 60 to 150. Seed 4 had all cores, beside CI.
 
 | build | storage, seed | faults | batches | versions | lines of noise | reads compared | lost or wrong | other breaches |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -68,6 +71,8 @@ Every run is listed. Seeds 1 and 2 had 8 cores of a machine whose load was 50 to
 | the same | S3, 2 | 10 | 1,106 | 96 | 56,803 | 12,964 | 0 | none |
 | `ccae520cd` with 0.4.0's number, and the added clients | S3, 3 | 6 | 717 | 256 | 35,461 | 10,036 | 0 | two, both of the new checks' making |
 | `e1f4d1fbb` | HDFS, 3 | 5 | 670 | 159 | 28,779 | 11,426 | 0 | none |
+| `66c65dc5f`, for the release | HDFS, 4 | 16 | 2,582 | 825 | 133,506 | 45,635 | 0 | none |
+| the same | S3, 4 | 15 | 2,137 | 741 | 91,558 | 34,238 | 0 | none |
 
 - **An active NameNode that hears no DataNode stayed active,** since it still reached ZooKeeper and the journal. Nothing was accepted for the five minutes of the cut, and all went on by itself afterwards. The fault met it by chance, as the leader shared its machine, so it is now a fault of its own. The launcher now restarts such a NameNode, and ten more batches then took 40 s.
 - **The stall after the loss of power** came at a load of over 400, when Spark's executors were given up as silent. We think that they starved, but have not shown it. In the next run, at a load of about 150, the same fault took 76 s.
@@ -78,6 +83,17 @@ Every run is listed. Seeds 1 and 2 had 8 cores of a machine whose load was 50 to
 - **`cancel` answers 409 if the work has not stopped after 30 s,** as it did while the bucket was silent. The record now expects that.
 - **The first two runs kept all versions,** and so missed clean-up.
 - **Hiding an arbitrary batch was a poor proof.** Twice no check noticed, as a small batch may be all noise, or be undone. With a large batch that ends a version, 85 and 1,134 checks fail in those records.
+
+### The run for the release
+
+Seed 4 ran once, after the code was frozen, with every client and every fault of its storage. Its counts of faults leave out the calm start. It took 19 minutes, and all 30 checks held on each storage.
+With one batch hidden from the model, 30 checks fail on HDFS and 20 on S3.
+
+- **Full runs hid nothing.** Of 1,566 versions, 1,534 were incremental. The others were the first, were asked for or followed a deployment, but for one in which 93% of the records had changed.
+- **The rare clients all got through:** 18 deployments, 36 rollbacks, 83 quarantines of poison, 10 pins and 13 backups.
+- **Twelve more batches took 5 to 39 s after a fault, and once 52 s.** That was on S3, with the leader split off. It kept the bucket and went on leading, but gave up its four silent executors only after about 45 s. The silent bucket is timed from its return.
+- **A slow worker held up versions on HDFS for 21 s, until a cancellation.** A full run had been asked for, and was still checking the files of older versions. We do not know how long that would have taken. The answer to `cancel` named only the verification, and the log says that the check was abandoned.
+- **Exact lines make rival uploads of the same keys fail with 503.** With an exact batch every 5 s or so, that met about one batch in nine. The answer asks for `DeltaForge-Whole-Lines`, which our own clients send with a retry. These clients do not, and one was refused 74 times in 31 s, while versions were held up.
 
 ## What reading found
 
