@@ -8,7 +8,7 @@
 
 ## The trial
 
-[The scale page](../docs/reference/scale.md#four-billion-pages-an-estimate) has the method. Each sender offered 0.96 GB every 24 s, which is 40 MB a second for each worker. We chose that from a rehearsal on six workers, which had cost 27 core-seconds a GB while cold. **It was too much,** since the tunnels take over a third of a worker's only core.
+[The scale page](../docs/reference/scale.md#four-billion-pages-an-estimate) has the method, and the figures of the second trial. Each sender offered 0.96 GB every 24 s, which is 40 MB a second for each worker. We chose that from a rehearsal on six workers, which had cost 27 core-seconds a GB while cold. **It was too much,** since the tunnels take over a third of a worker's only core.
 
 | versions | minutes | GB | of the lines, changed in a run | a run, s | core-s a GB | disks, GB |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -37,3 +37,19 @@ We stopped the senders after three and a half minutes, and all 7,272 accepted ba
 ## The second trial
 
 Its questions: at 24 MB a second for each worker, and with ten kept versions, do the backlog and the disks level off? What does a GB cost in WARC? And what does [the order row of each noise line](ignoring-noise.md) add?
+
+Each sender offered 0.96 GB every 40 s, 48 times, and kept its timetable. No machine failed. All 5,761 batches were published, and `verify` agreed. It ran once, on other machines than the first trial.
+
+| loads | GB | core-s a GB | of which workers; DataNodes | freshness, p99 of a load | must |
+| --- | --- | --- | --- | --- | --- |
+| 2 to 25, JSON Lines | 691 | 10.1 | 8.2; 0.9 | 24 to 39 s | 25 |
+| 28 to 48, WARC | 605 | 12.6 | 9.2; 1.8 | 27 to 122 s | 25 |
+
+| minute | 2 | 10 | 18 | 22 | 26 | 30 | 34 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| disks, GB | 84.6 | 88.9 | 91.6 | 95.5 | 98.4 | 94.6 | 95.3 |
+
+- **The backlog levelled off.** Loads 29 to 36, 41 and 42 fell behind by up to 90 s, and each time the workers caught up. DataNodes then used four to eight times their usual CPU time, and the disks shrank afterwards. So we think that this was the rewriting of blob files, and not WARC, whose calm loads cost 10 to 13 a GB. We did not confirm that.
+- **The disks stopped growing only in the last eight minutes.** That is too short to call it a level.
+- **A calm run still found only the 2,800 changed pages,** and the worst 11,700. So overload did not feed itself.
+- **The order rows** did not show in the CPU time. A version wrote about 92 MB for 29 GB sent; we have no figure without them.
