@@ -19,6 +19,7 @@
 In three rounds side by side, on 8 quiet cores each, servers of `90e408f7c`, `d0316ed3` and `fd6da7e` took each batch in turn, with equal digests after each. Ticks follow 48 others, and days two.
 The driver was a trial's own, since `refreshes --against` takes only two servers. Those rounds printed no warm build, and we did not find out why. The earlier trial had the variants listed below, and mostly left clean-up out.
 We did not profile the longer waits of ticks and recrawls. Both pass every uploaded byte through the parent, which is our guess.
+[A later page](waits-of-two-jvms.md) traces them, and has newer figures.
 
 ## Where the time goes
 
