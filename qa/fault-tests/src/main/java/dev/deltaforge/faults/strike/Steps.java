@@ -36,6 +36,8 @@ public final class Steps {
     return Shell.attempt(
             Map.of(),
             "timeout",
+            // Now and then strace cannot let go of a held thread, which its death does.
+            "--kill-after=5",
             WATCH_SECONDS,
             "strace",
             "-f",
