@@ -30,6 +30,11 @@ SQL's `COUNT(*)` of no rows is a row. The prototype needed an extra input for th
 
 The first version had 4,700 lines, and is commit c93505981. It also passed its tests for LAG, LEAD, aggregates over windows, LATERAL, variances, grouping sets and EXCEPT ALL, which were taken out for room. So were two rewrites whose gain was not measured: left joins that a filter makes inner, and conditions implied by an OR.
 
+## sqllogictest
+
+`LogicIT` reaches 20,000 sampled queries incrementally. **None got a wrong answer, and 74 were refused:** 42 for a `HAVING` that compares with `NULL`, 30 for text in the place of a decimal, and 2 that Calcite cannot plan.
+Of the others, 19,736 equalled the file, 182 did so in another order, and 8 equalled DuckDB where the file differs.
+
 ## Cost
 
 [The benchmark page](../docs/reference/benchmarks.md#sql) has the figures.
