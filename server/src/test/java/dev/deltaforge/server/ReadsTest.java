@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -348,6 +349,17 @@ class ReadsTest extends ServerCase {
     reader.status();
     submit(client, "2", "d");
     overtakeAtTheNextOpen("HeadReader.readPosition", 32);
+    // A slow overtaking outlasts the read's deadline. The client's next try must sleep through it
+    // too.
+    Consumer<String> overtake = rig.onStorage;
+    rig.onStorage =
+        method -> {
+          if (method.equals("open") && isWithin("HeadReader.readPosition")) {
+            synchronized (overtake) {
+              overtake.accept(method);
+            }
+          }
+        };
 
     assertThat(reader.status().version()).isEqualTo(2);
   }
