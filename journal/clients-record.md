@@ -25,10 +25,10 @@ If versions stop for two minutes, every JVM writes its threads to its log.
 
 | promise | made in | how it is checked |
 | --- | --- | --- |
-| A version equals a rerun over its batches, whatever was taken for noise, and however often a task ran | the brief; [noise](../docs/guides/noise.md); [loops](../docs/guides/api.md#loops) | every read of a key, scans during the faults, and all tables at the end; also `verify` |
-| No reader sees partial output, and a number names one version | the brief | pages of one scan come from different servers; ids and input versions agree |
-| Versions never go backwards | the brief | across all clients by real time, and against `at_least` |
-| An accepted batch is never lost, and counts once | the brief | each answer against the final log; nothing stays pending |
+| A version equals a rerun over its batches, whatever was taken for noise, and however often a task ran | [the README](../README.md#what-it-promises); [noise](../docs/guides/noise.md); [loops](../docs/guides/api.md#loops) | every read of a key, scans during the faults, and all tables at the end; also `verify` |
+| No reader sees partial output, and a number names one version | the README | pages of one scan come from different servers; ids and input versions agree |
+| Versions never go backwards | the README | across all clients by real time, and against `at_least` |
+| An accepted batch is never lost, and counts once | the README | each answer against the final log; nothing stays pending |
 | A refusal is final, and an id takes no other lines | [HTTP](../docs/reference/http.md) | bad batches, and repeats that differ only in noise |
 | `status` and `run` cover all earlier batches | HTTP | by real time |
 | `changes` leads from one version to another | HTTP | a follower of each table, against the model |
@@ -53,7 +53,7 @@ If versions stop for two minutes, every JVM writes its threads to its log.
 - Stock Spark, YARN, Kubernetes, Amazon's S3, a bucket that answers with errors, upgrades, and adding or retiring workers.
 - Two faults at once, a second loss of disks before HDFS has copied, and over six workers, so neither relays nor the grid.
 - A loss of power to MinIO, and a rollback without `confirm`.
-- Any time, and so the brief's hot keys. The machine was shared, and a fault may hold up versions for five minutes before it counts.
+- Any time, and so the speed of hot keys. The machine was shared, and a fault may hold up versions for five minutes before it counts.
 - A stall that a cancellation ends, since a client cancels about every 45 s.
 - That each client ever succeeded, and that runs stay incremental. Read the report's counts and the versions' modes.
 

@@ -4,7 +4,7 @@ These runs were on [the page of benchmarks](../docs/reference/benchmarks.md), wh
 
 ## Results of the daily bill
 
-The README's table is of `57a0de08`, which has most of [the fixes](cost-of-the-fixes.md). It took turns with `c24ba823`, from before them, on a virtual machine of 32 cores (AMD EPYC) whose host had other tenants.
+The README's table was of `57a0de08`, which has most of [the fixes](cost-of-the-fixes.md). It took turns with `c24ba823`, from before them, on a virtual machine of 32 cores (AMD EPYC) whose host had other tenants.
 Each of three commands had 8 cores of its own (`--seed 11`), and each cell lists all rounds. The disk was the same for both commits.
 
 | generated pages, core-seconds | `c24ba823` | `57a0de08` | GB |

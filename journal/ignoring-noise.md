@@ -69,7 +69,7 @@ Each figure is a share of `d0316ed3`'s core-seconds, for 8,000 generated web pag
 **The second column also had longer to warm up:** 8 large ticks against 4, and 12 before the realistic ones. Those 8 themselves had shares of 0.67 to 0.70, against 0.77 to 0.84 for the first 4 before. So a part of the gain is the compilers', who work in two JVMs now.
 The medians just meet the musts, and all goals but that for the bytes are missed. Peak memory is 1.07 to 1.27 times the old server's, which misses its limit of 1.1.
 
-`noisy:50` really changes 41% of its pages, and the usual tick 1.6%. The two give 1.3 to 1.5 ms for a noisy fetch and 4.0 to 4.4 ms for a changed one, and a day costs as much as the rerun at 31 to 34% changed. An equal fetch costs 0.7 ms in a quiet recrawl, and about 1.2 ms among noisy ones, where lines are not recognized.
+`noisy:50` really changes 41% of its pages, and the usual tick 1.6%. The two give 1.3 to 1.5 ms for a noisy fetch and 4.0 to 4.4 ms for a changed one, and a day costs as much as the rerun at 31 to 34% changed. With the later rerun's 2 ms a page, that is 20%. An equal fetch costs 0.7 ms in a quiet recrawl, and about 1.2 ms among noisy ones, where lines are not recognized.
 
 On 8,000 copies of 390 pages saved from the open web, one round at `40023d123` on a crowded machine gave 0.69 for noisy ticks and 0.87 for realistic ones. Its tables equalled those of a rerun in which jsoup parsed every page.
 
