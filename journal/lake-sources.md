@@ -44,7 +44,18 @@ Spark wrote 5 million rows of five columns as an Iceberg table of 20 files, and 
 | the source's first load | 51, 52 |
 | 0.04% of the rows updated by deletion vectors, in all 20 files | 5.8, 3.0, 2.3, 2.2 |
 
-Two thirds of a warm change go to the source, before the run. It reads every touched file's key column, once to check the keys and once for the deletes, so start there. Delta was not measured.
+Two thirds of a warm change go to the source, before the run. It reads every touched file's key column, once to check the keys and once for the deletes, so start there.
+
+Delta had a table of the same size, a job in SQL, and 8 cores of an otherwise quiet machine beside three SQL benchmarks. A script that is not kept alternated the two loads, and every version equalled Spark's sums.
+
+| core-seconds | three rounds | share | must |
+| --- | --- | --- | --- |
+| submitting copies of the files | 36, 39, 38 | | |
+| the source's first load | 52, 55, 68 | **1.43, 1.42, 1.79** | 1.2 |
+| the first change of 0.04% | 5.4, 6.4, 5.6 | **0.104, 0.115**, 0.083 | 0.1 |
+| the next four changes | 1.3 to 2.5 | 0.02 to 0.04 | 0.1 |
+
+**The first load misses its target,** and we have not profiled it. Iceberg was not measured again. Its load cost the same as Delta's, but its `submit` ran on a busy machine, so it may miss too.
 
 ## Against Spark
 

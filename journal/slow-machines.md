@@ -38,8 +38,8 @@ One cluster ran `ticks --ticks 6 --reads 0 --trials 5 --recovery 1` at `14ed2534
 
 | median (least to most) | measured | target |
 | --- | --- | --- |
-| freshness, s | 0.96 (0.88 to 1.27) | 0.8 of release 0.3.1's: **not measured side by side** |
-| a tick's core-seconds | 14.0 (12.8 to 22.7) | those of 0.3.1: **not measured side by side** |
+| freshness, s | 0.96 (0.88 to 1.27) | [see below](#beside-the-last-release) |
+| a tick's core-seconds | 14.0 (12.8 to 22.7) | see below |
 | the first tick, times a warm one | 1.83, once | 2 |
 | extra s: a worker is killed | 0.34 (0.27 to 0.81) | 1.5 |
 | it comes back | 1.45 (0.86 to **1.77**) | 1.5 |
@@ -58,7 +58,25 @@ The rest was measured on 100,000 pages, or less well:
 - **A lost zone** added 2.7 s on the quiet machine, once, and with [the first of its fixes](lost-zone.md). The target is 5.
 - **A slow link** could not be made on the quiet machine. On the busy one, five trials gave **3.28** times a calm tick at first (2.66 to 3.31), and 1.58 in the next (1.48 to 1.89).
   The first tick pays in turn for the owner of fingerprints, each writer's hedge, the client's patience and the task's hedge, since each process learns of the slow machine by itself. To pass that news through the leader is the next thing to try.
-- **Reads** with `at_least` had a p99 of **33 ms** on the quiet machine, against a target of 10. The readers' process also generated the ticks then, on all cores. It no longer does, but we have no quiet measurement since.
+- **Reads** with `at_least` had a p99 of **33 ms** on the quiet machine, against a target of 10. The readers' process also generated the ticks then, on all cores. It no longer does.
+
+## Beside the last release
+
+Today's `ticks --home` drove `d0316ed3` and `66c65dc5f` in turn on a quiet machine of 32 cores, with its defaults and the seeds 9101 to 9103. Only the reads without `at_least` were left out. All six clusters passed `verify`. A cell lists the three rounds, of ten ticks each.
+
+| | `d0316ed3` | now | share | must |
+| --- | --- | --- | --- | --- |
+| freshness, s: the median | 1.45, 1.19, 1.27 | 0.97, 0.93, 0.89 | 0.67, 0.78, 0.70 | |
+| the slowest, which stands for the p99 | 1.59, 1.34, 1.41 | 1.11, 1.15, 1.11 | 0.70, **0.86**, 0.79 | 0.8 |
+| a tick's core-seconds, the median | 19.3, 15.3, 17.1 | 13.2, 13.5, 12.9 | 0.68, 0.88, 0.76 | 1.0 |
+| p99 of 2,000 reads a second with `at_least`, ms | 76, 166, 17 | **11.7, 10.2, 285** | | 10 |
+| the first tick, times a warm one | 2.56, 2.73, 2.21 | 1.96, 1.64, 1.86 | | 2 |
+| the build's runs, s | 23.0, 15.5, 17.6 | 23.6, 21.1, 24.0 | **1.02, 1.37, 1.37** | 1.0 |
+| from the build's first upload to a reader, s | 32.4, 23.4, 26.7 | 27.6, 24.5, 27.9 | 0.85, 1.05, 1.05 | |
+
+- **The reads and the build's runs miss their targets.** We have traced neither. In the round with 285 ms, the virtual cores waited 93 s for their host, against 2 to 45 s in the others.
+- **The meter is wrong when executors exit** during a tick, which gave single ticks of -77 and 113 core-seconds. Use its medians only.
+- **Five lost zones were cut short** by our time limit, before `verify`. The two struck ticks were visible after 4.0 and 5.1 s, against a calm 0.9. That cluster's first tick took 2.02 times a warm one.
 
 ## Options that lost, and mistakes
 

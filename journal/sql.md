@@ -37,9 +37,17 @@ Of the others, 19,736 equalled the file, 182 did so in another order, and 8 equa
 
 ## Cost
 
-[The benchmark page](../docs/reference/benchmarks.md#sql) has the figures.
+[The benchmark page](../docs/reference/benchmarks.md#sql) has the figures. They are of `66c65dc5f`, from three runs side by side, each on 8 cores of an otherwise quiet machine. All 22 views equalled DuckDB's.
+
+| | core-seconds | against | share | must |
+| --- | --- | --- | --- | --- |
+| a refresh of 0.04%, against DuckDB's rerun | 1.36, 1.39, 1.45 | 6.63, 6.36, 7.15 | 0.21, 0.22, 0.20 | 0.25 |
+| an edit of one view, against a full run | 88, 86, 86 | 196, 201, 196 | **0.45, 0.43, 0.44** | 0.3 |
+| the build, against one without modules | 258, 264, 263 | 254, 244, 238 | 1.07 of the means | 1.2 |
+
+The builds without modules came afterwards, from a patch that is not kept. Their full runs cost 201 to 207. One earlier run on a shared machine had given shares of 0.255 and 0.53.
 
 - Half of a small refresh is outside its tasks: six uploads, compaction, and compiling.
 - Of the tasks, query 22 is dearest. It compares customers with an average, so each change pairs all of them again. A join on ranges would mend that.
 - At scale 0.2, a module for each view cost 70 core-seconds against 63 for one module in a build, and 39 against 31 in a full run (one run each).
-- An edit of one view costs half a full run, since the backfill runs every view's maps of the inputs that it reads, in newly loaded classes.
+- An edit of one view misses its target, since the backfill runs every view's maps of the inputs that it reads, in newly loaded classes.
