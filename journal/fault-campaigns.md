@@ -661,3 +661,23 @@ Full runs under failing links are checked by:
 qa/fault-tests/isolated java -jar qa/fault-tests/target/fault-tests.jar full-runs dist/target/deltaforge /tmp/runs \
   none none missing_links slow_machine missing_links_and_deaths
 ```
+
+## Before release 0.4
+
+These ran on one busy machine. None broke a check of exactness, wholeness, order or acceptance.
+
+| campaign | minutes | faults | result |
+| --- | --- | --- | --- |
+| `stock-spark`, a little before the last fixes | 12 | 59 | every promise held |
+| the same, aimed at workers and executors | | 31 | the harness waited for a killed child of a frozen parent, and gave up. Mended, not repeated |
+| `noisy`; `loops`; `local-loops` (`long-run DIR 1 8`) | 8 | 19; 21; 27 | every promise held |
+| `local-noisy` | 8 | 7 | `strace` hung while all three servers were struck, so `SERVED` broke. The harness now kills it |
+| `local-noisy` again, with the same seed | 8 | 47 | **`SERVED` broke: a backup had not ended after eight minutes** |
+
+**That backup is an open bug.** Three backups before it had rightly failed on a flipped block in an older version's table, and a full run, which repairs that, took 240 s. Three servers were publishing about 18 versions a second.
+Stack samples showed the backup in `InventoryCheck.inOlderTables`, reading the state of each later version for each kept one. We do not know whether it would have ended.
+
+**`.ci/long` had two failures** on the release's product code, `66c65dc5`. `ReadsTest` outlasted a deadline, and was mended. And at a load of about 80, `a-record-ends-one-resident-worker-after-another` got 503 for the record that fills the heap: no worker answered. The next run quarantined it.
+We suspect that the leader forgets the deaths once it has blamed the record, and then waits 15 s instead of 60 for the workers' restart. That is neither confirmed nor mended.
+
+The other campaigns of `long-run` have no run on this release's last code.
