@@ -64,3 +64,5 @@ Both sources equalled Spark's own reading through 300 random commits, on a clust
 ## Not tested
 
 Files on HDFS, and a Delta table in a bucket.
+
+The scripts that timed Delta, and SQL without modules, are in `exp/` of commit 865211660.

@@ -118,7 +118,6 @@ final class Modules {
     Map<String, String> all = new LinkedHashMap<>(sources);
     String job =
         "public final class SqlJob implements Job { public void define(Pipeline pipeline) {";
-    job += Source.ONE ? "var made = new java.util.HashMap<String, Object>();" : "";
     all.put("SqlJob", Source.HEAD + job + String.join(";\n", included) + ";}}");
     return all;
   }

@@ -40,12 +40,7 @@ final class Source {
     return "Sql_" + table;
   }
 
-  static final boolean ONE = System.getenv("ONE_MODULE") != null;
-
   static String include(String table) {
-    if (ONE) {
-      return "%s.of(pipeline, made)".formatted(classOf(table));
-    }
     return "pipeline.include(%s.class)".formatted(classOf(table));
   }
 
@@ -98,23 +93,6 @@ final class Source {
 
   /** Returns the module, which hands on rows of its record {@code NAME_row}. */
   String finish(String lastStatements) {
-    if (ONE) {
-      return HEAD
-          + """
-          public final class %1$s {
-          %2$s
-            @SuppressWarnings("unchecked")
-            static Rows<%5$s_row> of(Pipeline pipeline, java.util.Map<String, Object> made) {
-              if (!made.containsKey("%5$s")) { made.put("%5$s", define(pipeline, made)); }
-              return (Rows<%5$s_row>) made.get("%5$s");
-            }
-            static Rows<%5$s_row> define(Pipeline pipeline, java.util.Map<String, Object> made) {
-          %3$s    %4$s
-            }
-          }
-          """
-              .formatted(classOf(name), members, body, lastStatements, name);
-    }
     return HEAD
         + """
         public final class %1$s implements JobModule<Rows<%1$s.%5$s_row>> {

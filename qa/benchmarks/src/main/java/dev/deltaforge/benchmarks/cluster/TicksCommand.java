@@ -159,6 +159,7 @@ public final class TicksCommand implements Callable<Integer> {
     print("the first tick: times a warm one", first, it -> it.freshS() / usualFreshS);
     if (reads > 0) {
       measureReads("with at_least", "&at_least=1");
+      measureReads("of the newest version", "");
     }
     for (Failure failure : failures) {
       if (failure == Failure.ZONE_LOST && !hasZones) {

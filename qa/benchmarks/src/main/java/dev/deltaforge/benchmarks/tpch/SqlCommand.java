@@ -110,9 +110,6 @@ public final class SqlCommand implements Callable<Integer> {
       }
       print("full run", List.of(publish(Map.of(), "full")));
 
-      if (System.getenv("ONE_MODULE") != null) {
-        return;
-      }
       String edited = tables.queries.get("q3").replaceFirst("LIMIT\\s+10", "LIMIT 20");
       Files.writeString(
           sql, tables.job.toString().replace(tables.queries.put("q3", edited), edited));
