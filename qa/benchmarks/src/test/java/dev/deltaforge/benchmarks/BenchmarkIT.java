@@ -72,7 +72,10 @@ class BenchmarkIT {
   void eachKindOfRefreshGetsAShare(@TempDir Path folder) throws IOException, InterruptedException {
     String options =
         "refreshes --pages 500 --loads tick:50x2,day --against ../.. --duckdb --cores 2 --heap 1g";
-    assertThat(run(options, folder)).contains("tick:50x2: ", "day: ", "; share ", "duckdb: ");
+    assertThat(run(options, folder))
+        .containsPattern("tick:50x2: .*; share ")
+        .containsPattern("day: .*; share ")
+        .contains("duckdb: ");
   }
 
   /** The command fails unless every read at rest gets its key's row. */
