@@ -22,7 +22,7 @@ record RepeatedBatch(Receipt first) {
   private static final String STAMPS = OrderNote.DELIMITER;
 
   /** A release that makes other records of the same bytes must change this. */
-  private static final String RULES_NOW = "8";
+  private static final String RULES_NOW = "9";
 
   /**
    * Marks a receipt with the way in which files are read. Release 0.2 wrote {@code !}, and earlier

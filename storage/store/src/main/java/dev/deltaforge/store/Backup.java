@@ -128,7 +128,7 @@ record Backup(
       throw notEmpty();
     }
     // The backup before an upgrade is the way back, so the earlier release must find its files.
-    if (!logs.hasEarlierFormat()) {
+    if (logs.knowFilePrefixes()) {
       target.drawFilePrefix();
     }
     return makeFolders(Optional.empty(), /* ownsTarget= */ true);

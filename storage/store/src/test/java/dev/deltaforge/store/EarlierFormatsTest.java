@@ -59,7 +59,7 @@ class EarlierFormatsTest {
 
     for (String log : List.of("batches", "upkeep", "deployment")) {
       CommitLog entries = LogStore.of(new LocalStorage(folder)).log("logs/" + log, 0);
-      assertThat(entries.read(entries.head(), EntryFile::format)).as(log).contains(8);
+      assertThat(entries.read(entries.head(), EntryFile::format)).as(log).contains(9);
     }
   }
 

@@ -22,7 +22,7 @@ public final class EntryFile implements AutoCloseable {
   private static final int MAGIC = 0x44464C47;
 
   /** The format that is written. docs/internals/format.md says what each earlier one lacks. */
-  static final int FORMAT = 8;
+  static final int FORMAT = 9;
 
   private static final int OLDEST_FORMAT = 1;
   private static final int HEADER = 32;

@@ -94,9 +94,13 @@ public final class Register<T> {
 
   /** Returns whether an earlier release wrote its value. Only the first call costs a read. */
   public boolean hasEarlierFormat() {
+    return predates(EntryFile.FORMAT);
+  }
+
+  /** Returns whether its value has a format below this one. */
+  public boolean predates(int format) {
     Held<T> last = held.get();
-    return (last == null || last.format < EntryFile.FORMAT)
-        && current(log::head).format < EntryFile.FORMAT;
+    return (last == null || last.format < format) && current(log::head).format < format;
   }
 
   /** Commits the same value in this release's format, unless it is in that. */

@@ -102,6 +102,11 @@ public record StoreLogs(
     return deployment.hasEarlierFormat();
   }
 
+  /** Returns whether the release that last wrote to these logs can follow a file prefix. */
+  public boolean knowFilePrefixes() {
+    return !deployment.predates(8);
+  }
+
   /** Has {@code listener} hear when any process adds to the log of batches. */
   public Watch watchBatches(Storage storage, Runnable listener) {
     return storage.watch(home + BATCHES, listener);
