@@ -5,10 +5,13 @@ import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.lifecycle.deploy.BundleSweep;
+import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +57,15 @@ public final class BackupCheck {
   /** Checks a restored store. Partial damage is only a warning, since the original may be gone. */
   public static void ofRestore(Store copy, Store source) {
     check(copy, source, true);
+  }
+
+  /** Returns the files that {@link #findingsIn} reads: the store's own, and its jobs' bundles. */
+  public static Set<String> filesOf(Store store) {
+    Set<String> files = store.atHead(head -> store.requiredFiles().files());
+    files.addAll(Jobs.bundlesInUse(store));
+    // The damage is to an older version's entry, which is in the set already.
+    Damage.unlessDamaged(() -> BundleSweep.olderBundles(store)).ifPresent(files::addAll);
+    return files;
   }
 
   /**

@@ -14,19 +14,23 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** The records of an input whose bodies lie in lost files. It reads only their keys. */
+/**
+ * The current and quarantined records of an input whose bodies lie in lost files. It reads only
+ * their keys.
+ */
 public final class LostBodies {
   private final Store store;
   private final State state;
-  private final String set;
+  private final List<String> sets;
   private final List<BlobFile> blobs;
 
   public LostBodies(Store store, State state, String input, Set<String> lost) {
     this.store = store;
     this.state = state;
-    set = SetNames.records(input);
+    sets = List.of(SetNames.records(input), SetNames.quarantined(input));
     blobs =
-        state.blobFiles(set).stream()
+        sets.stream()
+            .flatMap(set -> state.blobFiles(set).stream())
             .filter(it -> !Collections.disjoint(it.paths(), lost))
             .toList();
   }
@@ -42,6 +46,10 @@ public final class LostBodies {
 
   /** Gives each one's stored row, which starts with its key, and returns how many there are. */
   public long forEach(Consumer<byte[]> action) {
+    return sets.stream().mapToLong(set -> forEachIn(set, action)).sum();
+  }
+
+  private long forEachIn(String set, Consumer<byte[]> action) {
     Set<Long> ids = blobs.stream().map(BlobFile::id).collect(Collectors.toSet());
     long records = 0;
     try (SegmentReader files = new SegmentReader(store.storage())) {

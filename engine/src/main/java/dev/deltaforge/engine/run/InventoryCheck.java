@@ -6,8 +6,6 @@ import dev.deltaforge.engine.input.InputStores;
 import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.errors.DamagedFileException;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.RequiredFiles;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
@@ -26,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -130,16 +127,8 @@ public final class InventoryCheck {
 
   /** Reads the segments of the older versions' tables that the newest version does not have. */
   public List<DamagedFileException> inOlderTables() {
-    Set<Segment> segments = new HashSet<>();
     List<DamagedFileException> damage = new ArrayList<>();
-    forEachKept(
-        inventory.olderVersions(),
-        damage,
-        version ->
-            store
-                .version(version)
-                .tables()
-                .forEach(it -> segments.addAll(store.kept().table(version, it.name()).all())));
+    Set<Segment> segments = inventory.olderTables(damage::add);
     store.state(inventory.head()).sets().values().forEach(ofSet -> ofSet.forEach(segments::remove));
     String advice = "It holds an older version's table, which `run --mode full` repairs.";
     damage.addAll(read(segments.stream().map(it -> itemOf(it, advice)).toList()));
@@ -150,31 +139,15 @@ public final class InventoryCheck {
   private List<DamagedFileException> inInputOf(Collection<Long> versions) {
     List<DamagedFileException> damage = new ArrayList<>();
     State[] checked = {store.state(inventory.head())};
-    forEachKept(
+    RequiredFiles.forEachKept(
         versions,
-        damage,
+        damage::add,
         version -> {
           State input = StateEdit.inputOf(store.state(version));
           damage.addAll(read(beyond(checked[0], input)));
           checked[0] = input;
         });
     return damage;
-  }
-
-  private static void forEachKept(
-      Collection<Long> versions, List<DamagedFileException> damage, LongConsumer check) {
-    for (long version : versions) {
-      try {
-        check.accept(version);
-      } catch (DamagedFileException lostManifest) {
-        damage.add(lostManifest);
-      } catch (DeltaForgeException e) {
-        // A version expires only once nothing needs it.
-        if (e.code() != ErrorCode.EXPIRED) {
-          throw e;
-        }
-      }
-    }
   }
 
   private List<Item> beyond(State checked, State state) {

@@ -38,25 +38,25 @@ public final class BundleSweep {
         });
   }
 
-  /**
-   * Reads the bundles of the retired jobs that made a kept version, and returns what is damaged.
-   */
-  public static List<DamagedFileException> damageInOlderBundles(Store store) {
+  /** Returns the bundles of the retired jobs that made a kept version. */
+  public static List<String> olderBundles(Store store) {
     List<Deployment> newestFirst =
         Deployment.of(store).map(Deployment::andEarlier).orElse(List.of());
     // If a job was deployed several times, only the last of those is sure to have its files.
-    List<String> paths =
-        store.kept().history(Integer.MAX_VALUE).stream()
-            .map(Version::job)
-            .distinct()
-            .flatMap(
-                job -> newestFirst.stream().filter(it -> job.equals(it.rollout().job())).limit(1))
-            .filter(it -> it.rollout().phase() == Phase.RETIRED)
-            .flatMap(it -> it.bundle().paths())
-            .distinct()
-            .toList();
+    return store.kept().history(Integer.MAX_VALUE).stream()
+        .map(Version::job)
+        .distinct()
+        .flatMap(job -> newestFirst.stream().filter(it -> job.equals(it.rollout().job())).limit(1))
+        .filter(it -> it.rollout().phase() == Phase.RETIRED)
+        .flatMap(it -> it.bundle().paths())
+        .distinct()
+        .toList();
+  }
+
+  /** Reads the {@link #olderBundles}, and returns what is damaged. */
+  public static List<DamagedFileException> damageInOlderBundles(Store store) {
     List<DamagedFileException> damage = new ArrayList<>();
-    for (String path : paths) {
+    for (String path : olderBundles(store)) {
       try {
         BundleFile.at(path).check(store.storage());
       } catch (DamagedFileException e) {

@@ -96,12 +96,17 @@ public final class Jobs {
    * loads none.
    */
   public static void checkJars(Store store) {
-    Deployment.of(store).stream()
+    bundlesInUse(store).forEach(path -> BundleFile.at(path).check(store.storage()));
+  }
+
+  /** Returns the jars and declared files of the live job, and of the one that is being built. */
+  public static List<String> bundlesInUse(Store store) {
+    return Deployment.of(store).stream()
         .flatMap(newest -> newest.andEarlier().stream())
         .filter(it -> it.rollout().phase() == Phase.LIVE || it.rollout().phase() == Phase.BUILDING)
         .flatMap(it -> it.bundle().paths())
         .distinct()
-        .forEach(path -> BundleFile.at(path).check(store.storage()));
+        .toList();
   }
 
   /** A label that has adopted answers keeps them in all later deployments. */

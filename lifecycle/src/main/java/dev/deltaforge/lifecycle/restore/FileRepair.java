@@ -11,10 +11,15 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * Puts a backup's files in the place of those that a store has lost, while the store is in use. A
@@ -22,7 +27,8 @@ import java.util.TreeSet;
  */
 public final class FileRepair {
   private static final List<String> FOLDERS =
-      List.of(Folders.UPLOADS, Folders.INPUT, Folders.STATE, Folders.IDS, Folders.JOBS);
+      List.of(
+          Folders.LOGS, Folders.UPLOADS, Folders.INPUT, Folders.STATE, Folders.IDS, Folders.JOBS);
 
   private final Store store;
   private final Storage storage;
@@ -52,24 +58,35 @@ public final class FileRepair {
         "%s is no backup of %s. Nothing was changed."
             .formatted(backup.storage().location(), storage.location()));
     List<String> fetched = new ArrayList<>();
-    Set<String> unsound = null;
-    // A manifest that is back may name further files that are missing.
+    Map<Store, Soundness> checks = new HashMap<>();
+    Supplier<Soundness> ofBackup = () -> checks.computeIfAbsent(backup, Soundness::of);
+    // A manifest or a log entry that is back may name further files that are missing.
     for (int before = -1; before < fetched.size(); ) {
       before = fetched.size();
       for (String file : List.copyOf(lost())) {
-        // A backup may have caught a file half written.
-        long size = backup.storage().size(file).orElse(-1);
-        if (size >= storage.size(file).orElse(0) && !file.startsWith(Folders.LOGS + "/")) {
-          unsound = unsound == null ? damageIn(backup) : unsound;
-          if (!unsound.contains(file) && !fetched.contains(file)) {
-            FolderCopier.replaceFile(backup.storage(), storage, file, size);
-            lost.remove(file);
-            fetched.add(file);
-          }
+        Optional<String> copy =
+            fetched.contains(file) ? Optional.empty() : copyOf(file, backup, ofBackup);
+        if (copy.isPresent()) {
+          FolderCopier.replaceFile(backup.storage(), copy.get(), storage, file);
+          lost.remove(file);
+          fetched.add(file);
         }
       }
     }
     return fetched;
+  }
+
+  /** Returns the path of a whole copy in the backup, which may have caught a file half written. */
+  private Optional<String> copyOf(String file, Store backup, Supplier<Soundness> ofBackup) {
+    if (file.startsWith(Folders.LOGS)) {
+      return store.entryIn(backup, file);
+    }
+    OptionalLong size = backup.storage().size(file);
+    boolean isWhole =
+        size.isPresent()
+            && !ofBackup.get().damaged.contains(file)
+            && (ofBackup.get().checked.contains(file) || size.equals(storage.size(file)));
+    return Optional.of(file).filter(any -> isWhole);
   }
 
   /** Deletes the files that are out of reach, which runs and restores would wait for. */
@@ -78,28 +95,37 @@ public final class FileRepair {
   }
 
   /** A lost file's disks may yet return, so it must not be replaced by a damaged copy. */
-  private static Set<String> damageIn(Store backup) {
-    BackupCheck.Findings found = BackupCheck.findingsIn(backup, backup);
-    if (!found.fatal().isEmpty()) {
-      throw new DamagedFileException(
-          found.fatal().get(0),
-          "That is the backup's copy. Nothing was changed. Use another backup.");
+  private record Soundness(Set<String> checked, Set<String> damaged) {
+    static Soundness of(Store backup) {
+      BackupCheck.Findings found = BackupCheck.findingsIn(backup, backup);
+      if (!found.fatal().isEmpty()) {
+        throw new DamagedFileException(
+            found.fatal().get(0),
+            "That is the backup's copy. Nothing was changed. Use another backup.");
+      }
+      return new Soundness(
+          BackupCheck.filesOf(backup),
+          Set.copyOf(found.partial().stream().map(DamagedFileException::path).toList()));
     }
-    return Set.copyOf(found.partial().stream().map(DamagedFileException::path).toList());
   }
 
-  /** Without all its manifests, the store cannot say what it needs. */
+  /** Returns whether a file lists others. */
+  static boolean isList(String file) {
+    return file.endsWith(Folders.MANIFEST) || file.startsWith(Folders.LOGS);
+  }
+
+  /** Without all its manifests and log entries, the store cannot say what it needs. */
   private void findMissing() {
-    if (lost.stream().anyMatch(it -> it.endsWith(Folders.MANIFEST) && isOutOfReach(it))) {
+    if (lost.stream().anyMatch(it -> isList(it) && isOutOfReach(it))) {
       return;
     }
     Damage.foundBy(
             () -> {
-              List<String> needed = List.copyOf(needed());
+              List<String> needed = List.copyOf(BackupCheck.filesOf(store));
               Set<String> missing =
                   new TreeSet<>(storage.each(needed, it -> storage.size(it).isEmpty() ? it : ""));
               // Clean-up may have taken some since.
-              missing.retainAll(needed());
+              missing.retainAll(BackupCheck.filesOf(store));
               lost.addAll(missing);
             })
         .ifPresent(
@@ -109,10 +135,6 @@ public final class FileRepair {
               }
               lost.add(manifest.path());
             });
-  }
-
-  private Set<String> needed() {
-    return store.atHead(head -> store.requiredFiles().files());
   }
 
   private boolean isOutOfReach(String file) {

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.input.LostBodies;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
+import dev.deltaforge.store.RequiredFiles;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Part;
@@ -29,23 +31,30 @@ public record LostRecords(Store store, Set<String> lost) {
 
   /** Returns a lost file for which sending records again cannot make up, if there is one. */
   public Optional<String> needingRestore() {
-    Optional<String> own =
-        lost.stream()
-            .filter(
-                it ->
-                    it.matches(
-                        "(%s|%s)/.*|.*\\%s".formatted(Folders.IDS, Folders.JOBS, Folders.MANIFEST)))
-            .findFirst();
-    if (own.isPresent()) {
-      return own;
+    Set<String> needed = new HashSet<>(Jobs.bundlesInUse(store));
+    // Whether a list that is out of reach was needed can be seen only once it is given up.
+    if (lost.stream().anyMatch(it -> FileRepair.isList(it) && store.storage().size(it).isPresent())
+        || Damage.foundBy(() -> addNeededRows(needed)).isPresent()) {
+      return lost.stream().findFirst();
     }
-    Set<String> needed = new HashSet<>();
-    store
-        .requiredFiles()
-        .pending()
-        .forEach(it -> needed.addAll(Part.endsOfFiles(it.parts()).keySet()));
-    newest().sets().values().forEach(set -> set.forEach(segment -> needed.add(segment.file())));
-    return lost.stream().filter(it -> needed.contains(it) && !Folders.isDerived(it)).findFirst();
+    return lost.stream()
+        .filter(
+            it ->
+                it.startsWith(Folders.IDS + "/") || (needed.contains(it) && !Folders.isDerived(it)))
+        .findFirst();
+  }
+
+  private void addNeededRows(Set<String> needed) {
+    RequiredFiles required = store.requiredFiles();
+    required.pending().forEach(it -> needed.addAll(Part.endsOfFiles(it.parts()).keySet()));
+    State newest = newest();
+    Set<String> ofNewest = newest.files();
+    for (long version : required.neededVersions()) {
+      store.state(version).files().stream()
+          .filter(it -> !ofNewest.contains(it))
+          .forEach(needed::add);
+    }
+    newest.sets().values().forEach(set -> set.forEach(segment -> needed.add(segment.file())));
   }
 
   /**

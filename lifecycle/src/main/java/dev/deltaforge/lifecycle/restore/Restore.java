@@ -319,7 +319,9 @@ public record Restore(Store backup, String location) {
   /** The manifests that list the files may themselves have to come from the backup. */
   private Set<String> neededBy(Store old, Set<String> hidden) {
     Store view = old.withFilesFrom(backup, Set.of(), hidden::contains);
-    Set<String> needed = view.atHead(head -> view.requiredFiles().files());
+    Set<String> needed = BackupCheck.filesOf(view);
+    // A log's entry may differ from the backup's of that name. `repair` knows when it does not.
+    needed.removeIf(it -> it.startsWith(Folders.LOGS));
     needed.addAll(backedUp(Folders.JOBS));
     return needed;
   }

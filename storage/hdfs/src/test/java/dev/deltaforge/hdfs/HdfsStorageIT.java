@@ -134,7 +134,7 @@ class HdfsStorageIT extends FolderStorageContract {
 
     var files = hdfs.cluster.getFileSystem(hdfs.cluster.getNameNode(0).isActiveState() ? 0 : 1);
     var root = files.getFileStatus(new org.apache.hadoop.fs.Path("/" + directory + "/new"));
-    assertThat(root.getPermission()).hasToString(isShared ? "rwxrwx---" : "rwx------");
+    assertThat(root.getPermission()).hasToString(isShared ? "rwxr-x---" : "rwx------");
     assertThat(root.getGroup().equals("crawlers")).isEqualTo(isShared);
   }
 

@@ -1,7 +1,8 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.metadata.Registry;
@@ -12,6 +13,7 @@ import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +22,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * What a store needs, as of one look at its logs. Backup, restore and {@code verify} all go by this
@@ -85,12 +89,50 @@ public final class RequiredFiles {
     return marks;
   }
 
-  /** Returns the files of all of the above, and of the archived ids. It knows no job's bundle. */
+  /**
+   * Returns the segments that the older versions' tables are read from.
+   *
+   * @param damage takes what hides those of a version
+   */
+  public Set<Segment> olderTables(Consumer<DamagedFileException> damage) {
+    Set<Segment> segments = new HashSet<>();
+    forEachKept(
+        olderVersions(),
+        damage,
+        version ->
+            store
+                .version(version)
+                .tables()
+                .forEach(it -> segments.addAll(store.kept().table(version, it.name()).all())));
+    return segments;
+  }
+
+  /** Looks at each of these versions that has not expired meanwhile. */
+  public static void forEachKept(
+      Collection<Long> versions, Consumer<DamagedFileException> damage, LongConsumer look) {
+    for (long version : versions) {
+      try {
+        look.accept(version);
+      } catch (DamagedFileException lostManifest) {
+        damage.accept(lostManifest);
+      } catch (DeltaForgeException e) {
+        // A version expires only once nothing needs it.
+        if (e.code() != ErrorCode.EXPIRED) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the files of all of the above, and of the archived ids. If an older version's manifest
+   * or log entry is damaged, that stands for the files which it lists. It knows no job's bundle.
+   */
   public Set<String> files() {
     Set<String> files = new HashSet<>(store.state(head).files());
-    // Nobody can read a version whose manifest is lost, and a check says so.
-    olderVersions()
-        .forEach(old -> Damage.unlessDamaged(() -> inputOf(old)).ifPresent(files::addAll));
+    Consumer<DamagedFileException> unreadable = damage -> files.add(damage.path());
+    forEachKept(olderVersions(), unreadable, old -> files.addAll(inputOf(old)));
+    olderTables(unreadable).forEach(it -> files.add(it.file()));
     files.addAll(endsOfPendingFiles().keySet());
     files.addAll(logs.batches().head().filesOfMarks());
     logs.retentionState().get().ids().allSegments().forEach(it -> files.add(it.file()));

@@ -720,6 +720,11 @@ public final class Store implements AutoCloseable {
     return RESTORED + UUID.nameUUIDFromBytes(backup.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Returns where a backup has this log entry, if that is surely the same. */
+  public Optional<String> entryIn(Store backup, String path) {
+    return new SharedEntries(storage, logs, backup.storage, backup.logs).find(path);
+  }
+
   /** Returns this store as an {@link OverlayStorage} shows it. Close this store, not the view. */
   public Store withFilesFrom(Store backup, Collection<String> needed, Predicate<String> hidden) {
     Storage overlay = new OverlayStorage(storage, backup.storage, needed, hidden);

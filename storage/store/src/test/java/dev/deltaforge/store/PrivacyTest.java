@@ -31,7 +31,7 @@ class PrivacyTest {
     Privacy.shareWith(
         Files.readAttributes(folder, PosixFileAttributes.class).group().getName(), at("store"));
     Store.create(at("store"), 1).close();
-    assertThat(modeOf("store")).isEqualTo("rwxrwx---");
+    assertThat(modeOf("store")).isEqualTo("rwxr-x---");
     assertThat(modeOf("store/inbox")).isEqualTo("rwxrwx---");
   }
 

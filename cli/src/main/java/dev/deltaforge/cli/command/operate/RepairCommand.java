@@ -85,7 +85,7 @@ public final class RepairCommand extends Subcommand {
           "The store cannot go on without them. `restore --salvage` lists what to send again.");
     } else if (!done.lost.isEmpty() && done.resend.isEmpty()) {
       lines.add(
-          "No current record is lost. If they are in state/, `run --mode full` replaces them.");
+          "No current record is lost. `run --mode full` replaces those in state/, and `clean --keep 1` expires the versions that need the others.");
     }
     return String.join("\n", lines);
   }

@@ -111,15 +111,17 @@ public record FolderCopier(
   }
 
   /** Puts the source's file in the place of the target's. No reader sees a part of it. */
-  public static void replaceFile(Storage source, Storage target, String path, long size) {
+  public static void replaceFile(Storage source, String from, Storage target, String path) {
+    long size =
+        source.size(from).orElseThrow(() -> new DamagedFileException(from, "it is missing"));
     target.prepare(Folders.parentOf(path));
     if (target.folders().isPresent()) {
       String staged = Folders.parentOf(path) + "/." + Folders.uniqueName(0);
-      copyFile(source, path, target, staged, size);
+      copyFile(source, from, target, staged, size);
       target.folders().get().moveOver(staged, path);
     } else {
       target.deleteForReuse(path);
-      copyFile(source, path, target, path, size);
+      copyFile(source, from, target, path, size);
     }
   }
 

@@ -7,9 +7,9 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** The modes of folders on a local disk. */
-record LocalModes(Function<String, Path> paths) implements Privacy.Modes {
-  private static final int GROUP_WRITES = 020;
-  private static final int SET_GID = 02000;
+record LocalModes(Function<String, Path> paths, Ownership ownership) implements Privacy.Modes {
+  private static final int OF_GROUP = 070;
+  static final int SET_GID = 02000;
 
   @Override
   public int of(String folder) throws IOException {
@@ -23,6 +23,7 @@ record LocalModes(Function<String, Path> paths) implements Privacy.Modes {
       var names = path.getFileSystem().getUserPrincipalLookupService();
       Files.setAttribute(path, "posix:group", names.lookupPrincipalByGroupName(group.get()));
     }
-    Files.setAttribute(path, "unix:mode", (mode & GROUP_WRITES) == 0 ? mode : mode | SET_GID);
+    Files.setAttribute(path, "unix:mode", (mode & OF_GROUP) == 0 ? mode : mode | SET_GID);
+    ownership.noteMode();
   }
 }

@@ -94,7 +94,7 @@ public final class LocalStorage implements FolderStorage {
 
   @Override
   public Optional<Privacy.Modes> modes() {
-    return Optional.of(new LocalModes(this::resolve));
+    return Optional.of(new LocalModes(this::resolve, ownership));
   }
 
   @Override

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * changed only if all the folders that it makes are real folders on one file system.
  *
  * <p>What root makes in the store of another user is given to that user, whose server could
- * otherwise never write there again.
+ * otherwise never write there again. And where a group may only read, no umask lets it write.
  */
 final class Ownership {
   /** The top folders, and how many levels of folders the store makes in each. */
@@ -45,6 +45,7 @@ final class Ownership {
           Folders.JOBS,
           1);
 
+  private static final int OTHERS_WRITE = 022;
   private static final Path MOUNTS = Path.of("/proc/self/mountinfo");
   private static final Pattern OCTAL = Pattern.compile("\\\\([0-7]{3})");
   private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
@@ -53,6 +54,8 @@ final class Ownership {
 
   /** The user and group to give new files to, which may be none. Null until the first change. */
   private volatile Map<String, Object> heir;
+
+  private volatile boolean isReadByGroup;
 
   Ownership(Path root) {
     this.root = root;
@@ -63,6 +66,7 @@ final class Ownership {
     if (heir != null) {
       return;
     }
+    noteMode();
     Path logs = root.resolve(Folders.LOGS);
     // Any folder can be a storage, as for an export.
     if (!Files.exists(logs.resolve("charter"))) {
@@ -76,6 +80,19 @@ final class Ownership {
     } catch (IOException e) {
       throw LocalFiles.failure("look at", root, e);
     }
+  }
+
+  /** Looks again whether the store is shared with a group. */
+  void noteMode() {
+    try {
+      isReadByGroup = (modeOf(root) & 07777) == (LocalModes.SET_GID | Privacy.READABLE);
+    } catch (IOException | UnsupportedOperationException notThereYet) {
+      isReadByGroup = false;
+    }
+  }
+
+  private static int modeOf(Path path) throws IOException {
+    return (int) Files.getAttribute(path, "unix:mode");
   }
 
   /** Throws unless the store's folders that exist are real, and on the store's volume. */
@@ -148,8 +165,13 @@ final class Ownership {
             .formatted(folder, problem));
   }
 
-  /** Gives a new file or folder to the store's user, if this process is root. */
+  /** Gives a new file or folder to the store's user, if this process is root, and to no group. */
   void bequeath(Path made) throws IOException {
+    if (isReadByGroup
+        && !made.startsWith(root.resolve(Folders.INBOX))
+        && (modeOf(made) & OTHERS_WRITE) != 0) {
+      Files.setAttribute(made, "unix:mode", modeOf(made) & 07777 & ~OTHERS_WRITE);
+    }
     for (Map.Entry<String, Object> id : heir.entrySet()) {
       try {
         Files.setAttribute(made, "unix:" + id.getKey(), id.getValue(), NOFOLLOW_LINKS);

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.log;
 
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Provenance;
 import dev.deltaforge.store.io.Storage;
 import java.util.Optional;
@@ -14,6 +15,9 @@ import java.util.Optional;
 public interface LogStore {
   /** The first charter's path within a home. */
   String CHARTER = "/charter";
+
+  /** In a bucket, the file that names the first home. */
+  String POINTER = Folders.LOGS + "/home";
 
   /** Returns the logs that suit what the storage's provider can do. */
   static LogStore of(Storage storage) {

@@ -17,7 +17,7 @@ import java.util.UUID;
  * written, and are installed by creating the one file that names their home.
  */
 final class ObjectLogs implements LogStore {
-  private static final String POINTER = Folders.LOGS + "/home";
+
   private static final String MARK = "original-";
 
   private final Storage objects;

@@ -1,5 +1,7 @@
 package dev.deltaforge.store.metadata;
 
+import dev.deltaforge.store.io.Privacy;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.CommitLog;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.Register;
@@ -16,11 +18,13 @@ import java.util.function.Supplier;
  * comes last, and so tells whether the upgrade is complete.
  */
 final class FormatUpgrade {
+  private final Storage storage;
   private final Supplier<StoreLogs> unguarded;
   private volatile Register<?> deployment;
 
   /** The upgrade writes through {@code unguarded}, a second view of the same logs. */
-  FormatUpgrade(Supplier<StoreLogs> unguarded) {
+  FormatUpgrade(Storage storage, Supplier<StoreLogs> unguarded) {
+    this.storage = storage;
     this.unguarded = unguarded;
   }
 
@@ -37,6 +41,7 @@ final class FormatUpgrade {
 
   private void run() {
     if (deployment.hasEarlierFormat()) {
+      Privacy.narrow(storage);
       StoreLogs logs = unguarded.get();
       try (BatchLog batches = logs.batches()) {
         batches.raiseFormat();

@@ -174,6 +174,7 @@ public record StoreLogs(
   private static StoreLogs openInstalled(Storage storage, Consumer<CopyOrigin.Charter> check) {
     Optional<String> home = LogStore.of(storage).home();
     if (home.isEmpty()) {
+      refuseIfOtherLayout(storage);
       throw new DeltaForgeException(
           ErrorCode.NOT_FOUND,
           "There is no store at %s. Make one with `deltaforge init`."
@@ -204,6 +205,19 @@ public record StoreLogs(
     return open(storage, home, charter, guard);
   }
 
+  /** A file system and a bucket lay out their logs differently. */
+  private static void refuseIfOtherLayout(Storage storage) {
+    boolean isBucket = storage.folders().isEmpty();
+    if (storage.size(isBucket ? Folders.LOGS + LogStore.CHARTER : LogStore.POINTER).isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          %1$s is a plain copy of a store from %2$s, and can be read only in one. Nothing is lost: \
+          copy it back to %2$s. Then `deltaforge backup COPY NEW` makes a store on any storage."""
+              .formatted(storage.location(), isBucket ? "a file system" : "a bucket"));
+    }
+  }
+
   /** Returns a second view of the same logs, which has read nothing yet. */
   public StoreLogs reopened(Storage storage) {
     return open(storage, home);
@@ -218,7 +232,7 @@ public record StoreLogs(
   private static StoreLogs open(
       Storage storage, String home, CopyOrigin.Charter charter, IdentityGuard identity) {
     FormatUpgrade upgrade =
-        new FormatUpgrade(() -> open(storage, home, charter, identity, log -> log));
+        new FormatUpgrade(storage, () -> open(storage, home, charter, identity, log -> log));
     return upgrade.of(open(storage, home, charter, identity, upgrade::before));
   }
 
