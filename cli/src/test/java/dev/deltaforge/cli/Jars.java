@@ -77,6 +77,11 @@ final class Jars {
     compile("Sizes", jar, text -> text.replace("@FIELDS@", fields));
   }
 
+  /** Compiles {@code com.example.Stock}, whose editions differ only in their bytes. */
+  static void stock(Path jar, String edition) throws IOException {
+    compile("Stock", jar, text -> text.replace("@EDITION@", edition));
+  }
+
   /** As {@link #sizes}, with an input that is ordered by size. */
   static void orderedSizes(Path jar, String fields) throws IOException {
     compile(

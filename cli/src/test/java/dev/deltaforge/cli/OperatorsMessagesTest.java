@@ -58,7 +58,11 @@ class OperatorsMessagesTest {
                     "--salvage",
                     shop.salvaged)
                 .out())
-        .contains("'late' (changes): " + shop.salvaged.resolve("batch-2.items.jsonl"));
+        .contains(
+            "deltaforge submit "
+                + shop.restored
+                + " --id=late --into=items="
+                + shop.salvaged.resolve("batch-2.items.jsonl"));
   }
 
   private String cleanAll() {

@@ -96,7 +96,7 @@ public final class PoisonRecordException extends DeltaForgeException {
 
   /** Returns a word as a POSIX shell needs it. */
   public static String quoted(String word) {
-    return word.matches("[\\w./:,@+-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+    return word.matches("[\\w./:,@+=-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
   }
 
   private static String others(List<FailedRecord> others) {

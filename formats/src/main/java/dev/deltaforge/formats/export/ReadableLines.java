@@ -3,6 +3,7 @@ package dev.deltaforge.formats.export;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.BodyReader;
@@ -11,8 +12,6 @@ import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.input.BasisRecords;
 import dev.deltaforge.engine.input.InputScan;
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.state.SetNames;
-import dev.deltaforge.errors.Damage;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
@@ -20,27 +19,28 @@ import dev.deltaforge.store.text.RowJson;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
-import dev.deltaforge.zset.ZSetCursor;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /** Writes what a damaged store still has of one input, as lines that a batch may hold. */
 public final class ReadableLines implements AutoCloseable {
   private final Store store;
   private final String job;
   private final Input<?> input;
+  private final InputScan scan;
+  private final Shape.Struct shape;
   private final JsonGenerator out;
   private final Map<Shape.Struct, RowJson> renderers = new HashMap<>();
   private final RowReader in = new RowReader();
   private final RowWriter line = new RowWriter();
   private boolean hasLeftOutRevisits;
+  private long count;
 
   /** {@code job} declares the input. */
   public ReadableLines(Store store, JobCode job, String input, OutputStream out)
@@ -49,6 +49,8 @@ public final class ReadableLines implements AutoCloseable {
     this.job = job.identity();
     this.input = job.input(Optional.of(input));
     this.out = RowJson.generator(out);
+    scan = InputScan.ofCurrent(store, State.EMPTY, this.job, this.input);
+    shape = scan.shape();
   }
 
   /** Returns whether a part had a web archive's revisit, for which there is no line. */
@@ -58,19 +60,18 @@ public final class ReadableLines implements AutoCloseable {
 
   /** Writes the upserts and deletes of a pending batch's parts, or throws at the first damage. */
   public void writeParts(List<Part> parts) {
-    InputScan scan = InputScan.ofCurrent(store, State.EMPTY, job, input);
+
     try (SegmentReader files = new SegmentReader(store.storage())) {
       BasisRecords.Reader bases = BasisRecords.of(store, input.name(), parts).open(files);
       for (Part part : parts) {
         try (var bodies = BodyReader.withBases(files, part, input, store, bases::append)) {
-          writePart(files.cursor(part.index()), bodies, scan.shape(), scan.open(files));
+          writePart(files.cursor(part.index()), bodies, scan.open(files));
         }
       }
     }
   }
 
-  private void writePart(
-      Cursor index, BodyReader bodies, Shape.Struct shape, InputScan.Reader records) {
+  private void writePart(Cursor index, BodyReader bodies, InputScan.Reader records) {
     RowWriter record = new RowWriter();
     for (int number = 0; index.next(); number++) {
       int keyEnd = keyEnd(index.row(), PartLayout.HEADER);
@@ -78,62 +79,58 @@ public final class ReadableLines implements AutoCloseable {
       if (PartLayout.isUpsert(index, keyEnd)) {
         record.truncate(0).writeFixed(0, Partitions.PREFIX);
         bodies.read(number, record);
-        writeRecord(shape, records.asTableRow(record), stamp);
+        writeLine(records.asTableRow(record), stamp);
       } else if (PartLayout.kindOf(index.row(), keyEnd, index.length()) == PartLayout.Kind.DELETE) {
-        line.truncate(0).writeBytes(index.row(), PartLayout.HEADER, keyEnd);
-        line.writeBoolean(true);
-        write(
-            OrderedLinesSink.plus(input.keyShape(), input.deleteMarker(), Shape.Scalar.BOOLEAN),
-            input.orderField().orElse(Stamp.ARCHIVE_DATE),
-            stamp);
+        writeDelete(
+            Arrays.copyOfRange(index.row(), PartLayout.HEADER - Partitions.PREFIX, keyEnd), stamp);
       } else {
         hasLeftOutRevisits = true;
       }
     }
   }
 
-  /**
-   * Writes each readable record of a version, and returns the partitions of which not even all keys
-   * can be read.
-   *
-   * @param lost takes the key of each other record that is damaged, as a JSON object
-   */
-  public List<Integer> writeRecords(State state, Consumer<byte[]> lost) {
-    List<Integer> damaged = new ArrayList<>();
-    InputScan scan = InputScan.ofCurrent(store, state, job, input);
-    for (int partition = 0; partition < store.partitions(); partition++) {
-      int own = partition;
-      Damage.foundBy(() -> writePartition(state, scan.within(own, own), own, lost))
-          .ifPresent(damage -> damaged.add(own));
-    }
-    return damaged;
+  /** Returns how many lines it has written. */
+  public long count() {
+    return count;
   }
 
-  private void writePartition(State state, InputScan scan, int partition, Consumer<byte[]> lost) {
-    try (SegmentReader files = new SegmentReader(store.storage())) {
-      ZSetCursor rows = files.set(state.segments(SetNames.records(input.name())));
-      ZSetCursor stamps = files.set(state.segments(SetNames.order(input.name())));
-      InputScan.Reader records = scan.open(files);
-      for (rows.selectPartition(partition); rows.next(); ) {
-        int keyEnd = keyEnd(rows.row(), Partitions.PREFIX);
-        Stamp stamp =
-            stamps.select(rows.row(), keyEnd).next()
-                ? Stamp.read(stamps.row(), keyEnd, stamps.length())
-                : Stamp.NONE;
-        InputScan.Reader reader = records;
-        Optional<byte[]> row = Damage.unlessDamaged(() -> reader.asTableRow(reader.recordOf(rows)));
-        if (row.isPresent()) {
-          writeRecord(scan.shape(), row.get(), stamp);
-        } else {
-          lost.accept(RowJson.render(input.keyShape(), rows.row()));
-          // A reader that failed stands nowhere.
-          records = scan.open(files);
-        }
-      }
-    }
+  Store store() {
+    return store;
   }
 
-  private void writeRecord(Shape.Struct shape, byte[] row, Stamp stamp) {
+  String job() {
+    return job;
+  }
+
+  public Input<?> input() {
+    return input;
+  }
+
+  /** Writes a kept record, given as a table's row, with its key's stamp. */
+  void writeRecord(byte[] row, Stamp stamp) {
+    String field = input.orderField().orElse(Stamp.ARCHIVE_DATE);
+    if (shape.names().contains(field)
+        && stamp.hasValueOf(field)
+        && !Stamp.heldBy(shape, in.reset(row, Partitions.PREFIX), field).hasValue()) {
+      // The record must stay without the value, and takes it from this delete.
+      line.truncate(0).writeFixed(0, Partitions.PREFIX);
+      Scales.copyWithout(shape.first(input.keyFields()), in.reset(row, Partitions.PREFIX), line);
+      writeDelete(line.toArray(), stamp);
+    }
+    writeLine(row, stamp);
+  }
+
+  /** Writes the delete of a routed key. */
+  void writeDelete(byte[] key, Stamp stamp) {
+    line.truncate(0).writeBytes(key, Partitions.PREFIX, key.length);
+    line.writeBoolean(true);
+    write(
+        OrderedLinesSink.plus(input.keyShape(), input.deleteMarker(), Shape.Scalar.BOOLEAN),
+        input.orderField().orElse(Stamp.ARCHIVE_DATE),
+        stamp);
+  }
+
+  private void writeLine(byte[] row, Stamp stamp) {
     shape.skip(in.reset(row, Partitions.PREFIX));
     line.truncate(0).writeBytes(row, Partitions.PREFIX, in.position());
     String field = input.orderField().orElse(Stamp.ARCHIVE_DATE);
@@ -148,8 +145,8 @@ public final class ReadableLines implements AutoCloseable {
   }
 
   /** Writes {@link #line}, with the stamp's value if that is of this field. */
-  private void write(Shape.Struct shape, String field, Stamp stamp) {
-    Shape.Struct whole = shape;
+  private void write(Shape.Struct fields, String field, Stamp stamp) {
+    Shape.Struct whole = fields;
     if (stamp.hasValue() && stamp.hasValueOf(field)) {
       if (stamp.isTime()) {
         line.writeInstant(stamp.time());
@@ -158,14 +155,15 @@ public final class ReadableLines implements AutoCloseable {
       }
       whole =
           OrderedLinesSink.plus(
-              shape, field, stamp.isTime() ? Shape.Scalar.INSTANT : Shape.Scalar.LONG);
+              fields, field, stamp.isTime() ? Shape.Scalar.INSTANT : Shape.Scalar.LONG);
     } else if (!field.equals(Stamp.ARCHIVE_DATE)) {
       line.writeBoolean(false);
-      whole = OrderedLinesSink.plus(shape, field, new Shape.Maybe(Shape.Scalar.LONG));
+      whole = OrderedLinesSink.plus(fields, field, new Shape.Maybe(Shape.Scalar.LONG));
     }
     try {
       renderers.computeIfAbsent(whole, RowJson::new).write(line.bytes(), 0, out);
       out.writeRaw('\n');
+      count++;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,11 +2,15 @@ package dev.deltaforge.lifecycle.restore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.Damage;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Usage;
 import dev.deltaforge.formats.export.ReadableLines;
+import dev.deltaforge.formats.export.ReadableRecords;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.protocol.json.Json;
@@ -17,8 +21,10 @@ import dev.deltaforge.store.io.Privacy;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.text.RowJson;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -31,10 +37,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Lists what a restored store lacks of an old one that cannot be copied, and writes out what is
@@ -49,14 +59,20 @@ public record Salvage(Store old, Store restored, Path folder) {
    *
    * @param changes of job and connectors, which come first
    * @param unnamed how many batches before {@code batches} have lost even their ids
-   * @param records of the old store's newest version, if published batches are lacking
+   * @param records of the old store's newest readable version, if the restored one is behind that
+   * @param steps all of the above as commands and tasks, in order. No run may come between them
    */
   public record Report(
-      List<String> changes, long unnamed, List<Lacking> batches, List<Records> records) {}
+      List<String> changes,
+      long unnamed,
+      List<Lacking> batches,
+      List<Records> records,
+      List<ResendSteps.Step> steps) {}
 
   /**
    * A batch to send again.
    *
+   * @param options those of {@code submit} that it had
    * @param files by input, its lines. Empty if it has none, or only its producer has them all
    * @param withoutRevisits in place of {@code files}, the other lines of a batch that had revisits
    * @param returnsTo for a rollback, the id of the last batch that it kept. Null if that is lost,
@@ -66,17 +82,27 @@ public record Salvage(Store old, Store restored, Path folder) {
       String id,
       String kind,
       List<String> inputs,
+      List<String> options,
       Map<String, String> files,
       Map<String, String> withoutRevisits,
       String returnsTo) {}
 
   /**
-   * The readable records of an input.
+   * The readable records of an input, the quarantined ones too, and its deletes.
    *
    * @param lostKeys the file of the keys whose records are damaged
-   * @param lostPartitions those that may have further damaged records
+   * @param lostPartitions those that have damaged rows
+   * @param doubtfulPartitions those of them in which further keys may be lost
    */
-  public record Records(String input, String file, String lostKeys, List<Integer> lostPartitions) {}
+  public record Records(
+      String input,
+      String file,
+      String lostKeys,
+      List<Integer> lostPartitions,
+      List<Integer> doubtfulPartitions) {}
+
+  /** A state whose inputs are the result of the batches up to a number. */
+  private record Base(State state, long upTo) {}
 
   /** Makes the folder, or throws if it holds anything. */
   static void prepare(Path folder) {
@@ -106,16 +132,39 @@ public record Salvage(Store old, Store restored, Path folder) {
       unnamed = after - restored.accepted();
       receipts = Divergence.sentAmong(old.receiptsAfter(after));
     }
-    List<Lacking> batches =
-        receipts.stream()
-            // The restored store's sources read on from their own positions.
-            .filter(it -> !it.content().equals(SourceMove.ALONE))
-            .map(it -> lacking(it, logged.get(it.id())))
-            .toList();
-    long published = Damage.unlessDamaged(() -> old.head().inputVersion()).orElse(0L);
-    var report =
-        new Report(
-            changes, unnamed, batches, published > restored.accepted() ? records() : List.of());
+    ResendSteps steps = new ResendSteps(restored.storage().location());
+    changes.forEach(it -> steps.task("Repeat %s.".formatted(it)));
+    List<Records> records = new ArrayList<>();
+    long covered =
+        base().filter(base -> writeRecords(base.state, records, steps)).map(Base::upTo).orElse(0L);
+    if (unnamed > 0 && restored.accepted() + unnamed > covered) {
+      steps.task(
+          "Send again the %,d batches after the backup whose ids are lost.".formatted(unnamed));
+    }
+    NavigableMap<Long, Lacking> batches = new TreeMap<>();
+    receipts.stream()
+        // The restored store's sources read on from their own positions.
+        .filter(it -> !it.content().equals(SourceMove.ALONE))
+        .forEach(it -> batches.put(it.number(), lacking(it, logged.get(it.id()))));
+    if (records.stream().anyMatch(ResendSteps::lacksSome)) {
+      // The last published changes do no harm a second time, and may have what is lost.
+      for (var last : batches.headMap(covered, true).descendingMap().entrySet()) {
+        if (last.getValue().files.isEmpty()
+            || !last.getValue().kind.equals(Batch.Kind.CHANGES.toString())) {
+          break;
+        }
+        covered = last.getKey() - 1;
+      }
+    }
+    for (Lacking batch : batches.tailMap(covered, false).values()) {
+      Batch own = logged.get(batch.id);
+      Optional<JobCode> job =
+          own != null && own.kind().namesRecords() ? jobOf(own.input()) : Optional.empty();
+      job.ifPresentOrElse(
+          it -> steps.operation(own, it.input(Optional.of(own.input())).keyShape()),
+          () -> steps.batch(batch));
+    }
+    var report = new Report(changes, unnamed, List.copyOf(batches.values()), records, steps.all());
     try (Storage storage = Storage.at(folder.toString())) {
       storage.putIfAbsent(REPORT, Json.WIRE.write(report));
     }
@@ -147,6 +196,7 @@ public record Salvage(Store old, Store restored, Path folder) {
         receipt.id(),
         kind,
         receipt.byInput().stream().map(Receipt::input).filter(it -> !it.isEmpty()).toList(),
+        ResendSteps.optionsOf(receipt),
         isPartial.get() ? Map.of() : files,
         isPartial.get() ? files : Map.of(),
         RollbackTarget.of(receipt).flatMap(it -> idOf(it.inputVersion())).orElse(null));
@@ -158,34 +208,109 @@ public record Salvage(Store old, Store restored, Path folder) {
         .map(Receipt::id);
   }
 
-  private List<Records> records() {
-    List<Records> all = new ArrayList<>();
-    State state = Damage.unlessDamaged(() -> old.state(old.head().number())).orElse(State.EMPTY);
-    for (String input : SetNames.inputsIn(state)) {
-      Path file = folder.resolve("records.%s.jsonl".formatted(input));
-      Path keys = folder.resolve("lost-keys.%s.jsonl".formatted(input));
-      List<Integer> partitions = new ArrayList<>();
-      try (PrintWriter lost = new PrintWriter(Files.newBufferedWriter(keys))) {
-        Consumer<byte[]> note = key -> lost.println(new String(key, UTF_8));
-        if (write(file, input, lines -> partitions.addAll(lines.writeRecords(state, note)))) {
-          all.add(new Records(input, file.toString(), keys.toString(), partitions));
-        }
-        if (lost.checkError()) {
-          throw new IOException("Cannot write " + keys);
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+  /** Returns the latest readable state that the restored store will not reach by itself. */
+  private Optional<Base> base() {
+    return Damage.unlessDamaged(this::targetOfRollback)
+        .or(() -> Damage.unlessDamaged(this::newestReadable))
+        .filter(it -> it.upTo > restored.accepted());
+  }
+
+  /**
+   * The restored store lacks that version, so it could not repeat the rollback. Null without one.
+   */
+  private Base targetOfRollback() {
+    long published = old.head().inputVersion();
+    List<Batch> pending = old.batches(published, old.accepted());
+    PendingRollback rollback = PendingRollback.of(pending);
+    return rollback.toVersion().isEmpty()
+        ? null
+        : new Base(
+            old.state(rollback.toVersion().getAsLong()),
+            published + pending.size() - rollback.later().size());
+  }
+
+  private Base newestReadable() {
+    long oldest = old.kept().oldest();
+    for (long number = old.head().number(); number >= oldest; number = old.numberBefore(number)) {
+      long own = number;
+      Optional<Base> base =
+          Damage.unlessDamaged(() -> new Base(old.state(own), old.version(own).inputVersion()));
+      if (base.isPresent()) {
+        return base.get();
       }
     }
-    return all;
+    return null;
+  }
+
+  /** Returns whether every input was written. */
+  private boolean writeRecords(State state, List<Records> all, ResendSteps steps) {
+    Set<String> inputs = new TreeSet<>(SetNames.inputsIn(state));
+    inputs.addAll(new Deployments(old).inputs());
+    boolean hasAll = true;
+    for (String input : inputs) {
+      boolean isWritten =
+          write(
+              folder.resolve("records.%s.jsonl".formatted(input)),
+              input,
+              lines -> all.add(writeRecords(lines, state, steps)));
+      hasAll &= isWritten || !SetNames.inputsIn(state).contains(input);
+    }
+    return hasAll;
+  }
+
+  private Records writeRecords(ReadableLines lines, State state, ResendSteps steps) {
+    Input<?> input = lines.input();
+    Path keys = folder.resolve("lost-keys.%s.jsonl".formatted(input.name()));
+    try (PrintWriter lost = new PrintWriter(Files.newBufferedWriter(keys));
+        var readable =
+            new ReadableRecords(
+                lines,
+                state,
+                restored,
+                key -> lost.println(new String(RowJson.render(input.keyShape(), key), UTF_8)))) {
+      var quarantines = readable.write();
+      if (lost.checkError()) {
+        throw new IOException("Cannot write " + keys);
+      }
+      var records =
+          new Records(
+              input.name(),
+              folder.resolve("records.%s.jsonl".formatted(input.name())).toString(),
+              keys.toString(),
+              readable.damagedPartitions(),
+              readable.doubtfulPartitions());
+      if (!isAccepted(input.name())) {
+        steps.task(
+            "The job has dropped '%s', whose records are in %s."
+                .formatted(input.name(), records.file));
+      } else {
+        steps.records(records, lines.count() > 0, readable.needsRelease(), quarantines);
+      }
+      return records;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean isAccepted(String input) {
+    return Damage.unlessDamaged(() -> Jobs.current(old).hasInput(input)).orElse(true);
+  }
+
+  /** If the old store has lost its jars, the backup's job can read the records too. */
+  private Optional<JobCode> jobOf(String input) {
+    return Stream.of(old, restored)
+        .flatMap(
+            store ->
+                Damage.unlessDamaged(
+                    () -> new Deployments(store).declaring(input, Jobs.current(store)))
+                    .stream())
+        .filter(it -> it.hasInput(input))
+        .findFirst();
   }
 
   /** Returns once the file is durable, or false at damage, which may be to the job's jars too. */
   private boolean write(Path file, String input, Consumer<ReadableLines> work) {
-    JobCode job =
-        Damage.unlessDamaged(() -> new Deployments(old).declaring(input, Jobs.current(old)))
-            .filter(it -> it.hasInput(input))
-            .orElse(null);
+    JobCode job = jobOf(input).orElse(null);
     if (job == null) {
       return false;
     }
@@ -195,7 +320,14 @@ public record Salvage(Store old, Store restored, Path folder) {
                     file, StandardOpenOption.CREATE_NEW, StandardOpenOption.DSYNC),
                 8 << 20);
         ReadableLines lines = new ReadableLines(old, job, input, out)) {
-      return Damage.foundBy(() -> work.accept(lines)).isEmpty();
+      work.accept(lines);
+      return true;
+    } catch (DeltaForgeException e) {
+      // A published batch's markers may stand for the records of a version that has expired.
+      if (e.code() != ErrorCode.EXPIRED) {
+        Damage.require(e);
+      }
+      return false;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.PoisonRecordException;
+import dev.deltaforge.lifecycle.restore.ResendSteps;
 import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.lifecycle.restore.Salvage;
 import dev.deltaforge.lifecycle.restore.Takeover;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -138,30 +141,16 @@ public final class RestoreCommand extends Subcommand {
 
   private String describe(Salvage.Report resend) {
     List<String> lines = new ArrayList<>();
-    lines.add("\nIt lacks the following. Repeat each on it, in this order:");
-    resend.changes().forEach(it -> lines.add("  " + it));
-    if (resend.unnamed() > 0) {
-      lines.add("  %,d batches whose ids are lost".formatted(resend.unnamed()));
+    lines.add("\nIt lacks batches or changes. Before you run or serve it, do this in order:");
+    for (ResendSteps.Step step : resend.steps()) {
+      lines.add(
+          "  "
+              + (step.command() == null
+                  ? step.task()
+                  : step.command().stream()
+                      .map(PoisonRecordException::quoted)
+                      .collect(Collectors.joining(" ", "deltaforge ", ""))));
     }
-    for (Salvage.Lacking batch : resend.batches()) {
-      String files = String.join(", ", batch.files().values());
-      if (!batch.withoutRevisits().isEmpty()) {
-        files =
-            "send its archives, since the dates of their revisits are not in "
-                + String.join(", ", batch.withoutRevisits().values());
-      } else if (batch.returnsTo() != null) {
-        files = "to the version that ends with '%s'".formatted(batch.returnsTo());
-      } else if (files.isEmpty()) {
-        files = "not written out";
-      }
-      lines.add("  '%s' (%s): %s".formatted(batch.id(), batch.kind(), files));
-    }
-    resend
-        .records()
-        .forEach(
-            it ->
-                lines.add(
-                    "The readable records of '%s' are in %s.".formatted(it.input(), it.file())));
     lines.add("This list is in %s.".formatted(salvage.resolve(Salvage.REPORT)));
     return String.join("\n", lines);
   }

@@ -1,5 +1,7 @@
 package dev.deltaforge.store.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +13,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.errors.Names;
 import dev.deltaforge.protocol.json.Json;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -44,6 +47,21 @@ public final class FieldText {
    */
   public static void encode(Shape shape, String text, RowWriter out) {
     encode(shape, parse(shape, text), out);
+  }
+
+  /** Returns the fields of a routed key as the other {@code encode} takes them. */
+  public static List<String> wordsOf(Shape.Struct key, byte[] row) {
+    JsonNode fields = parse(key, new String(RowJson.render(key, row), UTF_8));
+    List<String> optionals = optionalsIn(key);
+    List<String> words = new ArrayList<>();
+    for (String name : key.names()) {
+      JsonNode value = fields.path(name);
+      String word = value.isValueNode() ? value.asText() : value.toString();
+      boolean looksNull =
+          value.isTextual() && optionals.contains(name) && word.matches("(\"*)null\\1");
+      words.add(looksNull ? '"' + word + '"' : word);
+    }
+    return words;
   }
 
   /** Encodes a value as {@link RowJson} renders it. */

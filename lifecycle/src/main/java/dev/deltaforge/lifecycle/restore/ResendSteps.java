@@ -1,0 +1,196 @@
+package dev.deltaforge.lifecycle.restore;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.batch.OrderNote;
+import dev.deltaforge.formats.export.ReadableRecords.Withheld;
+import dev.deltaforge.formats.ingest.ContentNotes;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.JointContent;
+import dev.deltaforge.store.model.Operation;
+import dev.deltaforge.store.text.FieldText;
+import dev.deltaforge.zset.Partitions;
+import java.io.File;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Collects, in order, what an operator must do so that a restored store has all that was salvaged.
+ */
+public final class ResendSteps {
+  private static final int KEYS_A_COMMAND = 100;
+
+  private final String store;
+  private final List<Step> steps = new ArrayList<>();
+
+  /**
+   * One of the two is null.
+   *
+   * @param command the arguments of {@code deltaforge}
+   * @param task what no command can do, since its data is not in the salvage
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Step(List<String> command, String task) {}
+
+  ResendSteps(String store) {
+    this.store = store;
+  }
+
+  List<Step> all() {
+    return List.copyOf(steps);
+  }
+
+  void task(String text) {
+    steps.add(new Step(null, text));
+  }
+
+  /** Returns the options of {@code submit} with which a batch does what it did. */
+  static List<String> optionsOf(Receipt batch) {
+    Set<String> options = new LinkedHashSet<>();
+    for (Receipt share : batch.byInput()) {
+      if (Batch.Kind.ofContent(share.content()) == Batch.Kind.SNAPSHOT) {
+        options.add(
+            JointContent.isJoint(batch.content())
+                ? "--snapshot-of=" + share.input()
+                : "--snapshot");
+        options.add("--confirm");
+        if (!share.content().contains(OrderNote.KEEPS_VALUES)) {
+          options.add("--reset-order");
+        }
+      }
+      if (ContentNotes.wasExact(share.content())) {
+        options.add("--exact");
+      }
+    }
+    return List.copyOf(options);
+  }
+
+  static boolean lacksSome(Salvage.Records records) {
+    return hasLostKeys(records) || !records.doubtfulPartitions().isEmpty();
+  }
+
+  private static boolean hasLostKeys(Salvage.Records records) {
+    return new File(records.lostKeys()).length() > 0;
+  }
+
+  /** Sends an input's records, and quarantines some. */
+  void records(
+      Salvage.Records records, boolean hasLines, boolean needsRelease, List<Withheld> quarantines) {
+    String input = "--input=" + records.input();
+    if (needsRelease) {
+      command("release", List.of(input, "--all"));
+    }
+    boolean isSnapshot = records.doubtfulPartitions().isEmpty();
+    List<String> options = new ArrayList<>(List.of(input, records.file(), "--exact"));
+    if (isSnapshot) {
+      options.addAll(List.of("--snapshot", "--confirm", "--reset-order"));
+    }
+    if (hasLines) {
+      command("submit", options);
+    }
+    if (hasLostKeys(records)) {
+      task(
+          "Have the producers send or delete the records of '%s' whose keys are in %s."
+              .formatted(records.input(), records.lostKeys()));
+    }
+    // A command is refused as a whole, so a record that may not have come gets its own.
+    quarantines.stream()
+        .collect(
+            groupingBy(
+                it -> List.of(it.reason(), it.isLost() ? it.key() : ""),
+                LinkedHashMap::new,
+                toList()))
+        .values()
+        .forEach(
+            group ->
+                forKeys(
+                    "quarantine",
+                    List.of(input, "--reason=" + group.get(0).reason()),
+                    null,
+                    group.stream().map(Withheld::key).toList()));
+    if (!isSnapshot) {
+      task(
+          "In %,d partitions, '%s' may lack further changes, order values or quarantines, whose keys are lost too. Only a snapshot from its producers, with --reset-order, mends that."
+              .formatted(records.doubtfulPartitions().size(), records.input()));
+    }
+  }
+
+  /** Sends a batch from its files, or else asks for it. */
+  void batch(Salvage.Lacking batch) {
+    if (!batch.files().isEmpty()) {
+      List<String> options = new ArrayList<>(List.of("--id=" + batch.id()));
+      batch.files().forEach((input, file) -> options.add("--into=" + input + "=" + file));
+      options.addAll(batch.options());
+      command("submit", options);
+    } else if (batch.returnsTo() != null) {
+      task(
+          "Repeat '%s' (rollback), to the version that ends with '%s'."
+              .formatted(batch.id(), batch.returnsTo()));
+    } else {
+      task(
+          "Send '%s' (%s) again, under that id%s."
+                  .formatted(
+                      batch.id(),
+                      batch.kind(),
+                      batch.options().isEmpty()
+                          ? ""
+                          : " and with " + String.join(" ", batch.options()))
+              + (batch.withoutRevisits().isEmpty()
+                  ? ""
+                  : " Its archives have the dates of revisits, which are not in %s."
+                      .formatted(String.join(", ", batch.withoutRevisits().values()))));
+    }
+  }
+
+  /** Repeats a quarantine or a release. */
+  void operation(Batch batch, Shape.Struct key) {
+    List<String> options = new ArrayList<>(List.of("--input=" + batch.input()));
+    List<Operation.Revision> named;
+    if (batch.operation() instanceof Operation.Quarantine quarantine) {
+      options.add("--reason=" + quarantine.reason());
+      named = quarantine.records();
+    } else {
+      named = ((Operation.Release) batch.operation()).records();
+      if (named.stream().allMatch(it -> it.fingerprint().isEmpty())) {
+        command("release", List.of(options.get(0), "--id=" + batch.id(), "--all"));
+        return;
+      }
+    }
+    List<List<String>> keys =
+        named.stream()
+            .map(Operation.Revision::key)
+            .distinct()
+            .map(
+                hex ->
+                    FieldText.wordsOf(
+                        key, HexFormat.of().parseHex("00".repeat(Partitions.PREFIX) + hex)))
+            .toList();
+    forKeys(batch.kind().toString(), options, batch.id(), keys);
+  }
+
+  /** The first command takes the id, if there is one. */
+  private void forKeys(String name, List<String> options, String id, List<List<String>> keys) {
+    for (int from = 0; from < keys.size(); from += KEYS_A_COMMAND) {
+      List<String> words = new ArrayList<>(options);
+      if (id != null && from == 0) {
+        words.add("--id=" + id);
+      }
+      words.add("--");
+      keys.subList(from, Math.min(keys.size(), from + KEYS_A_COMMAND)).forEach(words::addAll);
+      command(name, words);
+    }
+  }
+
+  private void command(String name, List<String> words) {
+    steps.add(new Step(Stream.concat(Stream.of(name, store), words.stream()).toList(), null));
+  }
+}
