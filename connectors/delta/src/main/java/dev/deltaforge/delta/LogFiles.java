@@ -31,7 +31,7 @@ final class LogFiles implements FileIO, AutoCloseable {
 
   LogFiles(String location) {
     this.location = location;
-    storage = Storage.at(location);
+    storage = Storage.ofFiles(location);
   }
 
   String location() {

@@ -38,7 +38,7 @@ final class FolderWarehouse implements Warehouse {
   FolderWarehouse(Settings settings) {
     String folder =
         TableFolder.plain(settings.location()) + "/" + settings.namespace().replace('.', '/');
-    storage = Storage.at(folder);
+    storage = Storage.ofFiles(folder);
     // A reader would look for a bare path on its default file system.
     location = folder.startsWith("/") ? "file://" + folder : folder;
   }

@@ -31,10 +31,10 @@ final class TableFolder implements FileIO {
 
   TableFolder(String location) {
     this.location = location;
-    storage = Storage.at(plain(location));
+    storage = Storage.ofFiles(plain(location));
   }
 
-  /** Returns a location as {@link Storage#at} takes it. */
+  /** Returns a location as {@link Storage#ofFiles} takes it. */
   static String plain(String location) {
     return location.replaceFirst("^file:/+", "/").replaceFirst("^s3[an]:", "s3:");
   }

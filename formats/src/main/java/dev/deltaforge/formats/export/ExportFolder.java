@@ -46,7 +46,7 @@ public final class ExportFolder implements ExportTarget {
       Format format,
       List<String> tables,
       List<String> chosen) {
-    this(Storage.at(location), origin, format, tables, chosen);
+    this(Storage.ofFiles(location), origin, format, tables, chosen);
   }
 
   ExportFolder(

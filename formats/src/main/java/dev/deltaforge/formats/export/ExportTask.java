@@ -28,7 +28,7 @@ record ExportTask(int shard, List<Split> splits, VersionAddress version, Staging
   @Override
   public Result run(TaskContext context) {
     List<SplitFile> files = new ArrayList<>();
-    try (Storage storage = Storage.at(staging.location())) {
+    try (Storage storage = Storage.ofFiles(staging.location())) {
       for (Split split : splits) {
         String path = staging.newFile(split.table().name(), shard);
         try (NewFile file = storage.create(path)) {

@@ -144,7 +144,7 @@ public final class Exporter {
     List<Table> tables = wholeTables.stream().map(Split::table).toList();
     List<String> chosen = tables.stream().map(Table::name).toList();
     var origin = new ExportOrigin(number, version.id(), kind);
-    try (ExportTarget folder = targetAt(Storage.at(out), origin, format, all, chosen)) {
+    try (ExportTarget folder = targetAt(Storage.ofFiles(out), origin, format, all, chosen)) {
       Staging staging = folder.begin().withPartial(partial);
       List<SplitFile> files =
           store.kept().reading(number, () -> writeFiles(number, wholeTables, staging));

@@ -65,7 +65,7 @@ public record StoredFile(
 
   @Override
   public InputStream open() {
-    Storage storage = Storage.at(location);
+    Storage storage = destination == null ? Storage.ofFiles(location) : Storage.at(location);
     boolean isLocal = !BatchFiles.isUrl(location);
     try {
       requireListedFile(storage);

@@ -32,7 +32,7 @@ public record TableFile(String table, String name, long size) implements Seriali
 
   /** Returns a channel that fetches only the bytes that are read. */
   public SeekableByteChannel open() throws IOException {
-    Storage folder = Storage.at(table);
+    Storage folder = Storage.ofFiles(table);
     String path = name.substring(table.length()).replaceFirst("^/+", "");
     try {
       if (folder.size(path).isEmpty()) {

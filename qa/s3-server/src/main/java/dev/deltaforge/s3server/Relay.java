@@ -53,6 +53,12 @@ public final class Relay implements AutoCloseable {
     LATE(504, "GatewayTimeout"),
     /** As the completion of a multipart upload can. */
     FAIL_WITH_200(200, "InternalError"),
+    /** The server never sees it, and the answer is a 200 that ends after its headers. */
+    EMPTY_200(200, ""),
+    /** A gateway without a route answers by itself. */
+    NO_ROUTE(404, ""),
+    /** The server carries it out, and a gateway then reports that its own repeat was refused. */
+    REPEATED(412, "PreconditionFailed"),
     CONFLICT(409, "ConditionalRequestConflict"),
     DENY(403, "AccessDenied");
 
@@ -125,6 +131,8 @@ public final class Relay implements AutoCloseable {
         fate.set(rule.apply(request));
         if (fate.get() == Fate.LATE) {
           late.add(() -> sendAndWait(head, body));
+        } else if (fate.get() == Fate.REPEATED) {
+          sendAndWait(head, body);
         }
         if (fate.get().status != 0) {
           client.getOutputStream().write(error(request, fate.get()).getBytes(ISO_8859_1));
@@ -182,7 +190,10 @@ public final class Relay implements AutoCloseable {
   }
 
   private static String error(Request request, Fate fate) {
-    String body = "<Error><Code>%s</Code><Message>Injected</Message></Error>".formatted(fate.code);
+    String body =
+        fate.code.isEmpty()
+            ? ""
+            : "<Error><Code>%s</Code><Message>Injected</Message></Error>".formatted(fate.code);
     return "HTTP/1.1 %d Injected\r\nContent-Type: application/xml\r\nContent-Length: %d\r\n\r\n%s"
         .formatted(fate.status, body.length(), request.method.equals("HEAD") ? "" : body);
   }

@@ -411,7 +411,7 @@ final class HdfsStorage implements FolderStorage {
 
   @Override
   public Storage beside(String url) {
-    return url.startsWith("hdfs://") ? new HdfsStorage(url, settings, hdfs) : Storage.at(url);
+    return url.startsWith("hdfs://") ? new HdfsStorage(url, settings, hdfs) : Storage.ofFiles(url);
   }
 
   /** The journalled write that ends each look has done this for all folders. */

@@ -31,6 +31,7 @@ record Bucket(S3Client client, String name, String root, FilePrefix files) {
 
   private static final Pattern URL = Pattern.compile("s3://([\\w.-]+)((?:/[^/]+)*)/*");
   private static final int REQUESTS_AT_ONCE = 32;
+  private static final String REQUEST_ID = "x-amz-request-id";
 
   static Bucket at(String location, Supplier<S3Client> client) {
     Matcher url = URL.matcher(location);
@@ -77,9 +78,28 @@ record Bucket(S3Client client, String name, String root, FilePrefix files) {
           ? Optional.empty()
           : Optional.of(client.headObject(head -> head.bucket(name).key(key(path))));
     } catch (SdkException e) {
-      if (statusOf(e) == 404) {
+      if (statusOf(e) == 404 && (isFromS3(e) || !isListed(key(path), path))) {
         return Optional.empty();
       }
+      throw failure("look for", path, e);
+    }
+  }
+
+  /** The answer to a HEAD has no body, so only this tells S3's 404 from that of a gateway. */
+  private static boolean isFromS3(SdkException e) {
+    return e instanceof S3Exception answer
+        && answer.awsErrorDetails().sdkHttpResponse().firstMatchingHeader(REQUEST_ID).isPresent();
+  }
+
+  /** Asks by a listing, whose answer is either proof or a failure. */
+  boolean isListed(String key, String path) {
+    try {
+      // No key with this prefix comes before the key itself.
+      return client.listObjectsV2Paginator(it -> it.bucket(name).prefix(key)).contents().stream()
+          .findFirst()
+          .filter(it -> it.key().equals(key))
+          .isPresent();
+    } catch (SdkException e) {
       throw failure("look for", path, e);
     }
   }

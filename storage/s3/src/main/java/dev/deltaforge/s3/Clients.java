@@ -62,6 +62,7 @@ final class Clients {
                 settings
                     .addExecutionInterceptor(new RequestCounter())
                     .addExecutionInterceptor(new FirstByte())
+                    .addExecutionInterceptor(new Evidence())
                     .retryStrategy(
                         AwsRetryStrategy.standardRetryStrategy().toBuilder()
                             .maxAttempts(TRIES)

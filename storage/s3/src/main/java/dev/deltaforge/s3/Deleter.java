@@ -67,10 +67,10 @@ record Deleter(Bucket bucket) {
             : bucket.failure("delete", path, failure);
       }
       try {
-        if (!isOnItsWay) {
-          deleteOnce(path);
+        if (!isOnItsWay && deleteOnce(path)) {
           return;
         }
+        isOnItsWay = true;
       } catch (SdkException e) {
         failure = e;
         isOnItsWay = Bucket.statusOf(e) / 100 != 4 && !Bucket.codeOf(e).startsWith("SlowDown");
@@ -79,14 +79,17 @@ record Deleter(Bucket bucket) {
     }
   }
 
-  private void deleteOnce(String path) {
-    bucket
-        .client()
-        .deleteObject(
-            it ->
-                it.bucket(bucket.name())
-                    .key(bucket.key(path))
-                    .overrideConfiguration(settings -> settings.addPlugin(ONE_TRY)));
+  /** Returns whether the answer is S3's for a delete that is done. */
+  private boolean deleteOnce(String path) {
+    var answer =
+        bucket
+            .client()
+            .deleteObject(
+                it ->
+                    it.bucket(bucket.name())
+                        .key(bucket.key(path))
+                        .overrideConfiguration(settings -> settings.addPlugin(ONE_TRY)));
+    return answer.sdkHttpResponse().statusCode() == 204;
   }
 
   /** Returns the keys under paths of one parent, and the path's own key where there are none. */
@@ -166,8 +169,7 @@ record Deleter(Bucket bucket) {
     try {
       return bucket
           .client()
-          .deleteObjects(
-              it -> it.bucket(bucket.name()).delete(all -> all.objects(objects).quiet(true)))
+          .deleteObjects(it -> it.bucket(bucket.name()).delete(all -> all.objects(objects)))
           .errors()
           .stream()
           .filter(error -> !error.code().equals("NoSuchKey"))

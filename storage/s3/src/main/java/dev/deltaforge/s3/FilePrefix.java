@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.Folders;
 import java.util.UUID;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 
 /**
@@ -21,6 +20,13 @@ final class FilePrefix {
 
   /** Null until it is read. Then it is empty, or starts with a slash. */
   private volatile String name;
+
+  /** Returns the prefix of a location that is known to be no store. It never asks the bucket. */
+  static FilePrefix none() {
+    FilePrefix none = new FilePrefix();
+    none.name = "";
+    return none;
+  }
 
   /** Returns the key of a path, without the bucket's root. */
   String keyOf(String path, Bucket bucket) {
@@ -44,15 +50,9 @@ final class FilePrefix {
     if (name != null) {
       return name;
     }
-    String key = bucket.root() + POINTER;
-    try {
-      var keys = bucket.client().listObjectsV2Paginator(it -> it.bucket(bucket.name()).prefix(key));
-      if (keys.contents().stream().noneMatch(it -> it.key().equals(key))) {
-        name = "";
-        return name;
-      }
-    } catch (SdkException e) {
-      throw bucket.failure("look for", POINTER, e);
+    if (!bucket.isListed(bucket.root() + POINTER, POINTER)) {
+      name = "";
+      return name;
     }
     byte[] text = new byte[UUID.randomUUID().toString().length()];
     try (S3Reader file = new S3Reader(bucket, POINTER)) {

@@ -2,7 +2,6 @@ package dev.deltaforge.s3;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -15,8 +14,8 @@ import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 /**
  * Creates one object unless its key is taken, by a put or by a multipart upload.
  *
- * <p>If a reply is lost, the SDK repeats the request, which then finds the key taken. So the object
- * carries a random mark, by which its writer knows it.
+ * <p>If a reply is lost, the SDK or a gateway repeats the request, which then finds the key taken.
+ * So the object carries a random mark, by which its writer knows it.
  */
 final class NewObject {
   private static final String MARK = "writer";
@@ -36,7 +35,6 @@ final class NewObject {
 
   /** Returns whether this call made the object. */
   boolean put(RequestBody content) {
-    boolean mayHaveLanded = false;
     for (int tries = 1; ; tries++) {
       try {
         client.putObject(
@@ -44,9 +42,8 @@ final class NewObject {
             content);
         return true;
       } catch (SdkException e) {
-        mayHaveLanded |= !Objects.equals(e.numAttempts(), 1);
         if (Bucket.statusOf(e) == 412) {
-          return mayHaveLanded && isOurs();
+          return isOurs();
         }
         // A 409 says that another request for the key was under way, and not how that ended.
         if (Bucket.statusOf(e) != 409 || tries == Clients.TRIES) {

@@ -56,6 +56,12 @@ final class S3Storage implements Storage {
   }
 
   @Override
+  public Storage withoutFilePrefix() {
+    return new S3Storage(
+        new Bucket(bucket.client(), bucket.name(), bucket.root(), FilePrefix.none()));
+  }
+
+  @Override
   public NewFile create(String path) {
     return new S3Writer(bucket, Folders.checkInside(path));
   }

@@ -23,6 +23,7 @@ class ClientsTest {
         "/",
         put -> {
           put.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          put.getResponseHeaders().add("ETag", "\"1-1\"");
           put.sendResponseHeaders(200, -1);
           put.close();
         });

@@ -90,7 +90,7 @@ abstract class S3Contract extends StorageContract {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"THROTTLE", "FAIL", "CONFLICT", "LOSE_REPLY"})
+  @EnumSource(names = {"THROTTLE", "FAIL", "CONFLICT", "LOSE_REPLY", "EMPTY_200"})
   void aPutOutlastsFaultsAndKnowsWhetherItWon(Fate fate) {
     strike(4, fate, Request::isWrite);
     assertThat(storage.putIfAbsent("file", SMALL)).isTrue();
@@ -99,7 +99,7 @@ abstract class S3Contract extends StorageContract {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"THROTTLE", "FAIL", "LOSE_REPLY", "CUT_REPLY"})
+  @EnumSource(names = {"THROTTLE", "FAIL", "LOSE_REPLY", "CUT_REPLY", "EMPTY_200"})
   void aReadOutlastsFaults(Fate fate) {
     byte[] bytes = Arrays.copyOf(LARGE, 300_000);
     write("a/file", bytes);
@@ -112,11 +112,58 @@ abstract class S3Contract extends StorageContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"LOSE_REPLY,PUT", "FAIL,PUT", "LOSE_REPLY,POST", "FAIL_WITH_200,POST"})
+  @CsvSource({
+    "LOSE_REPLY,PUT",
+    "FAIL,PUT",
+    "LOSE_REPLY,POST",
+    "FAIL_WITH_200,POST",
+    "EMPTY_200,PUT",
+    "EMPTY_200,POST"
+  })
   void aMultipartUploadOutlastsFaults(Fate fate, String method) {
     strike(1, fate, it -> it.method().equals(method) && it.target().contains("uploadId"));
     write("file", LARGE);
     assertThat(read("file", LARGE.length)).isEqualTo(LARGE);
+  }
+
+  @Test
+  void aPutThatAGatewayHasRepeatedKnowsThatItWon() {
+    strike(1, Fate.REPEATED, Request::isWrite);
+    assertThat(storage.putIfAbsent("file", SMALL)).isTrue();
+  }
+
+  @Test
+  void anEmptyAnswerDoesNotCountAsADelete() {
+    write("a/file", SMALL);
+    write("b/file", SMALL);
+
+    strike(1, Fate.EMPTY_200, Request::isWrite);
+    storage.delete(List.of("a"));
+    assertThat(storage.size("a/file")).isEmpty();
+
+    strike(1, Fate.EMPTY_200, Request::isWrite);
+    assertThatThrownBy(() -> storage.deleteForReuse("b/file")).hasMessageContaining("may yet");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void aGatewaysOwn404IsAnOutageAndNoMissingFile(int requests) {
+    write("file", SMALL);
+    strike(requests, Fate.NO_ROUTE, request -> true);
+    assertThatThrownBy(() -> storage.size("file")).hasMessageContaining("answered 404");
+
+    strike(1, Fate.NO_ROUTE, request -> true);
+    assertThat(storage.size("other")).isEmpty();
+  }
+
+  @Test
+  void filesThatAreNoStoresNeedNoRightsBesideTheirFolder() {
+    Storage files = storage.withoutFilePrefix();
+    server.relay().rule(it -> it.target().contains("file-prefix") ? Fate.DENY : Fate.PASS);
+
+    files.putIfAbsent("input/file", SMALL);
+
+    assertThat(files.list("input")).containsExactly("file");
   }
 
   @Test

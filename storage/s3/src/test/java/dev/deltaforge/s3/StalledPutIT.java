@@ -29,6 +29,7 @@ class StalledPutIT {
         put -> {
           if (tries.incrementAndGet() > 1) {
             received.set(put.getRequestBody().transferTo(OutputStream.nullOutputStream()));
+            put.getResponseHeaders().add("ETag", "\"1-1\"");
             put.sendResponseHeaders(200, -1);
             put.close();
           }

@@ -26,7 +26,12 @@ import java.util.function.Supplier;
  * besides. Every method here has a default that is right for a bucket. Thread-safe.
  */
 public interface Storage extends ObjectStore {
-  /** Returns the storage at a local path, or at a URL such as {@code hdfs://…}. */
+  /** As {@link #at}, for files that are no store's, whatever their folders are called. */
+  static Storage ofFiles(String location) {
+    return at(location).withoutFilePrefix();
+  }
+
+  /** Returns the storage of a store, at a local path or at a URL such as {@code hdfs://…}. */
   static Storage at(String location) {
     if (location.isBlank()) {
       throw unusable("The name of a folder is empty. For the current folder, write a dot.");
@@ -96,6 +101,11 @@ public interface Storage extends ObjectStore {
    */
   default void drawFilePrefix() {}
 
+  /** Returns this storage with each path as it is written. Closing either closes both. */
+  default Storage withoutFilePrefix() {
+    return this;
+  }
+
   /** Returns the way to take a producer's files over. Without one, a batch copies them. */
   default Optional<Inbox> inbox() {
     return Optional.empty();
@@ -147,7 +157,7 @@ public interface Storage extends ObjectStore {
    * closes it.
    */
   default Storage beside(String url) {
-    return at(url);
+    return ofFiles(url);
   }
 
   /**
