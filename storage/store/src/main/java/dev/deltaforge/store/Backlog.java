@@ -108,6 +108,9 @@ public final class Backlog {
     if (end < upTo) {
       taken.addAll(logs.batches().between(end, lastRollbackOr(end, upTo)));
     }
+    if (!taken.isEmpty()) {
+      logs.batches().checkWitnesses(after, after + taken.size());
+    }
     return taken;
   }
 

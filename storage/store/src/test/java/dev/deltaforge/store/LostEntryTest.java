@@ -4,11 +4,13 @@ import static dev.deltaforge.store.Fixtures.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,11 +67,8 @@ class LostEntryTest {
       submit(other, "lost");
       String witness = witnessOf(slot, other);
       Files.delete(folder.resolve("logs/batches/0/" + slot));
-      if (byABatch) {
-        submit(server, "b");
-      } else {
-        server.fenceUploads(1);
-      }
+      assertThatThrownBy(byABatch ? () -> submit(server, "b") : () -> server.fenceUploads(1))
+          .hasMessageContaining("the place of a lost entry");
 
       assertThatThrownBy(() -> submit(server, "c"))
           .hasMessageContaining("the place of a lost entry");
@@ -111,5 +110,21 @@ class LostEntryTest {
         .map(name -> "logs/batches/0/" + name)
         .findAny()
         .orElseThrow();
+  }
+
+  @Test
+  void noRunAndNoCleanUpPassesASlotOfAnOlderEpochThatWasFilledAgain() throws IOException {
+    try (Store store = Store.create(new LocalStorage(folder), 2)) {
+      Fixtures.advance(store, "b", 30);
+      IntStream.range(0, 40).forEach(i -> submit(store, "pending" + i));
+      Files.createFile(folder.resolve("logs/batches/0/.won-" + Folders.uniqueName(31)));
+
+      assertThatThrownBy(() -> store.backlog().firstRun(30, 70, any -> true))
+          .hasMessageContaining("the place of a lost entry");
+
+      Fixtures.run(store);
+      assertThatThrownBy(() -> store.clean(1)).hasMessageContaining("the place of a lost entry");
+      assertThatThrownBy(store::checkLogs).hasMessageContaining("the place of a lost entry");
+    }
   }
 }

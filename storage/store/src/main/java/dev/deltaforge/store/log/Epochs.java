@@ -153,9 +153,17 @@ public record Epochs(ObjectStore objects, String log) {
     return name.startsWith(WITNESS) ? Folders.numberIn(name.substring(WITNESS.length())) : -1;
   }
 
-  /** Returns the prefixes of the epochs that lie wholly before {@code slot}, oldest first. */
-  List<String> before(long slot) {
-    return numbersIn(log).stream().filter(it -> it < epochOf(slot)).map(this::prefixOf).toList();
+  /** Returns the epochs that lie wholly before {@code slot}, oldest first. */
+  List<Long> before(long slot) {
+    return numbersIn(log).stream().filter(it -> it < epochOf(slot)).toList();
+  }
+
+  /** Throws if a slot was filled twice. Only its witnesses show that, so their epoch must stay. */
+  void checkFilledOnce(long epoch) {
+    Optional<DamagedFileException> loss = lossIn(epoch, Long.MAX_VALUE);
+    if (loss.isPresent()) {
+      throw loss.get();
+    }
   }
 
   DamagedFileException noEntries() {

@@ -61,7 +61,10 @@ final class FolderLog extends SlotLog {
   @Override
   public void dropBefore(long number) {
     checkSameLog();
-    epochs.before(number).forEach(epoch -> storage.delete(List.of(epoch), guard::checkCheaply));
+    for (long epoch : epochs.before(number)) {
+      epochs.checkFilledOnce(epoch);
+      storage.delete(List.of(epochs.prefixOf(epoch)), guard::checkCheaply);
+    }
   }
 
   @Override

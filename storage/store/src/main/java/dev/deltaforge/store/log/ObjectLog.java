@@ -60,11 +60,10 @@ final class ObjectLog extends SlotLog {
   /** Markers are made oldest first, so the dropped entries are always the log's beginning. */
   @Override
   public void dropBefore(long number) {
-    for (long epoch : epochs.numbersIn(epochs.log())) {
-      if (epoch < Epochs.epochOf(number)) {
-        objects.putIfAbsent(markerOf(epoch), new byte[0]);
-        objects.delete(List.of(epochs.prefixOf(epoch)));
-      }
+    for (long epoch : epochs.before(number)) {
+      epochs.checkFilledOnce(epoch);
+      objects.putIfAbsent(markerOf(epoch), new byte[0]);
+      objects.delete(List.of(epochs.prefixOf(epoch)));
     }
   }
 

@@ -18,6 +18,7 @@ import dev.deltaforge.store.model.StoreIdentity;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** The accepted batches, in their one order. Input version n is batches 1 to n. Thread-safe. */
 public final class BatchLog implements AutoCloseable {
@@ -220,6 +222,19 @@ public final class BatchLog implements AutoCloseable {
   /** Throws if a witness shows that an entry was lost. */
   public void checkWitnesses() {
     log.checkWitnesses(log.first(), log.head() + 1);
+  }
+
+  /** As the other {@code checkWitnesses}, for the known entries of a range of batches. */
+  public void checkWitnesses(long after, long upTo) {
+    NavigableMap<Long, BatchEntry> entries = tail.upTo(log.knownHead());
+    LongSummaryStatistics slots =
+        entries.keySet().stream()
+            .filter(it -> entries.get(it).accepted() >= after)
+            .filter(it -> entries.get(it).acceptedBefore() < upTo)
+            .collect(Collectors.summarizingLong(it -> it));
+    if (slots.getCount() > 0) {
+      log.checkWitnesses(slots.getMin(), slots.getMax());
+    }
   }
 
   /** As {@link #between}, but leaves out the batches whose entries have been cleaned up. */

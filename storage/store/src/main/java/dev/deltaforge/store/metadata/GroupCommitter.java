@@ -42,7 +42,8 @@ final class GroupCommitter {
   private final Storage storage;
   private final CommitLog log;
 
-  private volatile boolean hasJustWon;
+  /** Whether the next try must be quick, and so looks for witnesses only once it has won. */
+  private volatile boolean looksLate = true;
 
   private final BatchTail tail;
   private final BatchGate gate;
@@ -309,18 +310,22 @@ final class GroupCommitter {
   private boolean append(long slot, BatchEntry entry, List<Batch> batches) {
     // A first try, or one after a lost race, is the likeliest to lose, and a look would add to
     // that.
-    // If it takes a lost entry's place, the slot's two witnesses stop the next commit.
-    if (hasJustWon) {
+    // If it takes a lost entry's place, the slot has two witnesses afterwards.
+    boolean looksFirst = !looksLate;
+    if (looksFirst) {
       log.checkWitnesses(slot - 1, slot);
     }
     boolean won =
         log.append(slot, SavedJson.write(entry), BatchEntry.encodeBody(batches))
             == CommitLog.Outcome.WON;
+    looksLate = !won;
     if (won) {
       tail.appended(slot, entry);
       leaveWitness(slot, batches);
+      if (!looksFirst) {
+        log.checkWitnesses(slot, slot);
+      }
     }
-    hasJustWon = won;
     return won;
   }
 
