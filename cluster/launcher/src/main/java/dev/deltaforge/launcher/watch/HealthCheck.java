@@ -64,6 +64,7 @@ final class HealthCheck {
     Replicas replicas = replicas(nameNode);
     nameNode.ifPresent(this::checkStore);
     nameNode.ifPresent(this::checkFiles);
+    topology.of(Role.NAMENODE).stream().filter(states::containsKey).forEach(this::checkZones);
     int workers = liveWorkers();
     find(Role.SERVER, DeltaForgeServer.ACTIVE);
     return new ClusterStatus(
@@ -166,6 +167,30 @@ final class HealthCheck {
       problems.add("HDFS still counts replicas on a DataNode that may be gone");
     }
     return replicas;
+  }
+
+  /** A NameNode places replicas by the zones that it knows, whatever the description says now. */
+  private void checkZones(Daemon nameNode) {
+    if (topology.zoneByHost().isEmpty()) {
+      return;
+    }
+    try {
+      var live = Probe.parse(Probe.attribute(nameNode, "NameNode", "NameNodeInfo", "LiveNodes"));
+      for (Daemon dataNode : topology.of(Role.DATANODE)) {
+        String described = topology.zoneByHost().get(dataNode.host());
+        var known = live.path(dataNode.address("data"));
+        if (!known.isMissingNode() && !known.path("location").asText().equals("/" + described)) {
+          problems.add(
+              """
+              %s does not know that %s lies in the zone %s, so a lost zone can take files along. \
+              Restart `node` on every machine, one at a time, and the control machines first"""
+                  .formatted(nameNode, dataNode.host(), described));
+          return;
+        }
+      }
+    } catch (IOException e) {
+      problems.add(nameNode + " is waiting for " + e.getMessage());
+    }
   }
 
   /** Lost state is recomputed, and so is no problem. */

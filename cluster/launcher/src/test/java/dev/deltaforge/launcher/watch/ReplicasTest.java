@@ -96,6 +96,26 @@ class ReplicasTest {
         .anyMatch(it -> it.contains("such as /store/input/a, /store/uploads/pending. Bring back"));
   }
 
+  @Test
+  void aNameNodeThatDoesNotKnowTheDescribedZonesIsAProblem() throws Exception {
+    var zones =
+        Map.of(
+            "a", "127.0.9.1,127.0.9.[4-5]", "b", "127.0.9.2,127.0.9.6", "c", "127.0.9.3,127.0.9.7");
+    var workers = Description.ofHosts(null, Map.of("worker", "127.0.9.[4-7]"));
+    Description grown = cluster.description().with(workers).with(Description.ofZones(zones));
+    cluster = new ClusterFolder(cluster.folder(), grown, new Topology(grown), cluster.secret());
+    String first = cluster.topology().of(Role.DATANODE).get(0).address("data");
+
+    for (String location : List.of("/default-rack", "/b", "/a")) {
+      var known = Map.of("infoAddr", "10.0.0.1:1", "location", location);
+      nameNode.put("LiveNodes", JSON.writeValueAsString(Map.of(first, known)));
+
+      assertThat(ClusterStatus.of(cluster).problems())
+          .filteredOn(it -> it.contains("does not know that 127.0.9.4 lies in the zone a"))
+          .hasSize(location.equals("/a") ? 0 : 1);
+    }
+  }
+
   private void assertInDoubt(int liveDataNodes) throws InterruptedException {
     ClusterStatus status = ClusterStatus.of(cluster);
     assertThat(status.blocksShortOfReplicas()).isEqualTo(BLOCKS);
