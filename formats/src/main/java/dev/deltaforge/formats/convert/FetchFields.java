@@ -113,13 +113,15 @@ public final class FetchFields {
       if (FetchShape.isList(header.shape())) {
         values.forEach(object.putArray(header.name())::add);
       } else if (!values.isEmpty()) {
-        object.put(header.name(), String.join(", ", values));
+        // Some proxies repeat the Location, which is no list.
+        boolean isSingle = header.name().equalsIgnoreCase("Location");
+        object.put(header.name(), isSingle ? values.get(0) : String.join(", ", values));
       }
     }
     return object;
   }
 
-  private static List<String> valuesOf(Head head, String name) {
+  static List<String> valuesOf(Head head, String name) {
     return head.headers().all(name).stream().map(FetchFields::decoded).toList();
   }
 

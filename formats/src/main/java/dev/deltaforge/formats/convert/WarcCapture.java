@@ -124,10 +124,10 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
 
   /**
    * Returns what is left if it cannot count. A page may exist, so a snapshot must not delete it
-   * unasked.
+   * unasked. With whole fetches, so may any other record.
    */
-  WarcCapture discarded(String why) {
-    return kind == Kind.GONE || kind == Kind.SILENT ? SILENT : failed(why);
+  WarcCapture discarded(String why, FetchFields wanted) {
+    return kind == Kind.SILENT || (kind == Kind.GONE && !wanted.isWhole()) ? SILENT : failed(why);
   }
 
   static WarcCapture failed(String reason) {
@@ -145,7 +145,7 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
       case "response" -> ofResponse(record, url, false, wanted, outgrow, check);
       case "revisit" -> ofResponse(record, url, true, wanted, outgrow, check);
       case "resource" ->
-          HTML.contains(mediaType(record.headers()))
+          wanted.isWhole() || HTML.contains(mediaType(record.headers()))
               ? ofResponse(record, url, false, wanted, outgrow, check)
               : SILENT;
       default -> SILENT;
@@ -175,7 +175,12 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
       Head head = Head.of(record, block);
       int status = head.status();
       String type = mediaType(head.headers());
-      Optional<String> detour = TransientResponses.reasonOf(head, url);
+      Optional<String> detour =
+          TransientResponses.reasonOf(head, url)
+              .or(
+                  () ->
+                      Optional.of(Firewalls.REASON)
+                          .filter(any -> isChallengingError(block, head, outgrow)));
       boolean isPage = !hasNoPage(status, type);
       if (status == 304) {
         return new WarcCapture(Kind.UNCHANGED, "status 304", head);
@@ -205,6 +210,8 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
       } else if (type.isEmpty()
           && !UNTYPED_HTML.matcher(ContentEncoding.startOf(body, 0)).lookingAt()) {
         return failed("it has no Content-Type");
+      } else if (Firewalls.isChallenge(head.headers(), body)) {
+        return new WarcCapture(Kind.FAILED, Firewalls.REASON, head);
       }
       byte[] html =
           Charsets.toUtf8(
@@ -227,6 +234,19 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
       return isRevisit
           ? revisit(Head.NONE)
           : failed(e instanceof UnusablePage ? e.getMessage() : "it is cut short or garbled");
+    }
+  }
+
+  /** Firewalls also send their challenges with these statuses, which would delete the page. */
+  private static boolean isChallengingError(byte[] block, Head head, LongConsumer outgrow) {
+    if ((head.status() != 401 && head.status() != 403)
+        || block.length - head.end() > Firewalls.LARGEST_CHALLENGE) {
+      return false;
+    }
+    try {
+      return Firewalls.isChallenge(head.headers(), bodyOf(block, head, false, outgrow));
+    } catch (IOException unreadable) {
+      return false;
     }
   }
 

@@ -247,12 +247,14 @@ public final class WarcPages implements FieldChunker.Records {
     if (!hasUrl || url.indexOf('\uFFFD') >= 0) {
       capture =
           capture.discarded(
-              hasUrl ? "its URL is not UTF-8" : "its URL is too long, or it has several");
+              hasUrl ? "its URL is not UTF-8" : "its URL is too long, or it has several", wanted);
     }
     String type = record.headers().first("WARC-Type").orElse("");
     boolean isResponse = type.equals("response") || type.equals("revisit");
     WarcRequest nearest = isResponse ? nearestRequestOf(record) : WarcRequest.FOR_A_PAGE;
-    capture = (nearest.isKnown() ? nearest : distantRequestOf(record, url, capture)).judge(capture);
+    capture =
+        (nearest.isKnown() ? nearest : distantRequestOf(record, url, capture))
+            .judge(capture, wanted);
     if ((capture.kind() == WarcCapture.Kind.PAGE || capture.kind() == WarcCapture.Kind.GONE)
         && WarcDates.isGarbledIn(record.headers())) {
       capture = WarcCapture.failed("its WARC-Date cannot be read");

@@ -17,9 +17,9 @@ import org.netpreserve.jwarc.MessageHeaders;
  * What a request of a web archive asked for. A page's scripts may ask its own URL for data, and the
  * answer to that says nothing of the page.
  */
-record WarcRequest(String method, Wish wish) {
-  static final WarcRequest NONE = new WarcRequest("", Wish.PAGE);
-  static final WarcRequest FOR_A_PAGE = new WarcRequest("GET", Wish.PAGE);
+record WarcRequest(String method, Wish wish, Asker asker) {
+  static final WarcRequest NONE = new WarcRequest("", Wish.PAGE, Asker.CRAWLER);
+  static final WarcRequest FOR_A_PAGE = new WarcRequest("GET", Wish.PAGE, Asker.CRAWLER);
 
   /** Web servers refuse longer ones. */
   static final int LONGEST_HEADER = 64 << 10;
@@ -42,6 +42,16 @@ record WarcRequest(String method, Wish wish) {
     PIECE_OF_HTML
   }
 
+  /** Who has asked, as far as the request says. */
+  enum Asker {
+    CRAWLER,
+
+    /** An element of a page, such as an image. */
+    ELEMENT,
+
+    SCRIPT
+  }
+
   /** Returns {@link #NONE} unless the block starts a request. */
   static WarcRequest of(byte[] block) {
     Matcher method =
@@ -52,7 +62,13 @@ record WarcRequest(String method, Wish wish) {
     HttpParser parser = new HttpParser();
     parser.lenientRequest();
     parser.parse(ByteBuffer.wrap(block));
-    return new WarcRequest(method.group(), wishOf(parser.headers()));
+    Wish wish = wishOf(parser.headers());
+    List<String> destinations = parser.headers().all("Sec-Fetch-Dest");
+    Asker asker =
+        wish == Wish.PIECE_OF_HTML || destinations.contains("empty")
+            ? Asker.SCRIPT
+            : DOCUMENTS.containsAll(destinations) ? Asker.CRAWLER : Asker.ELEMENT;
+    return new WarcRequest(method.group(), wish, asker);
   }
 
   private static Wish wishOf(MessageHeaders headers) {
@@ -87,16 +103,22 @@ record WarcRequest(String method, Wish wish) {
     return method.equals("GET") && (wish == Wish.PAGE || wish == Wish.RATHER_JSON);
   }
 
-  /** Returns what its answer says of the page. */
-  WarcCapture judge(WarcCapture answer) {
+  /** Returns what its answer says of the page. A whole fetch is taken or listed as lost. */
+  WarcCapture judge(WarcCapture answer, FetchFields wanted) {
     if (!method.equals("GET")) {
-      return method.equals("HEAD")
-          ? answer.discarded("it answers a HEAD request")
+      return method.equals("HEAD") || wanted.isWhole()
+          ? answer.discarded("it answers a %s request".formatted(method), wanted)
           : WarcCapture.SILENT;
     } else if (answer.kind() == Kind.PAGE && wish == Wish.PIECE_OF_HTML) {
-      return answer.discarded("it answers a script, and may be only a piece of the page");
+      return answer.discarded("it answers a script, and may be only a piece of the page", wanted);
+    } else if (answer.kind() != Kind.GONE || !explains(answer.head())) {
+      return answer;
     }
-    return answer.kind() == Kind.GONE && explains(answer.head()) ? WarcCapture.SILENT : answer;
+    boolean isWhatTheUrlHolds =
+        asker == Asker.CRAWLER || (asker == Asker.ELEMENT && answer.head().status() / 100 == 2);
+    return wanted.isWhole() && isWhatTheUrlHolds
+        ? answer
+        : answer.discarded("it answers a page's own request, and may hide a page", wanted);
   }
 
   /** Returns whether a page that exists could have given this answer, which is no page. */

@@ -95,6 +95,9 @@ class MisreadWarcTest extends SiteTest {
           302 | Location: http://SHOP.test/items  | page
           307 | Location: items#top               | page
           301 | Location: //shop.test/items       | page
+          301 | Location: //shop.test:80/./items  | page
+          307 | Set-Cookie: passed=1              | page
+          403 | X-Sucuri-Block: BNP005            | page
           403 | X-RateLimit-Remaining: 10         |
           404 | X-RateLimit-Remaining: 0          |
           403 | Server: cloudflare                |
@@ -110,6 +113,48 @@ class MisreadWarcTest extends SiteTest {
 
     assertThat(site.submit("a.warc").skipped()).isEqualTo(html == null ? 0 : 1);
     assertThat(site.publish().get(URL)).isEqualTo(html);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "http://shop.test/caf%C3%A9, /café, true",
+    "http://shop.test/café, caf%c3%a9, true",
+    "http://shop.test/a%20b?c=%7C, ?c=|, true",
+    "http://xn--bcher-kva.test/, http://BÜCHER.test, true",
+    "http://shop.test/caf%C3%A9, /cafe, false",
+    "http://shop.test/a%2Fb, /a/b, false",
+    "http://shop.test/a//b, /a/b, false",
+    "http://shop.test/a, /A, false"
+  })
+  void aRedirectToItselfIsKnownInAnySpelling(String url, String location, boolean isKept)
+      throws IOException {
+    String answer = "HTTP/1.1 302 X\r\nLocation: %s\r\n\r\n".formatted(location);
+    site.file("a.warc", (PAGE + record("response", APRIL, answer)).replace(URL, url));
+
+    assertThat(site.submit("a.warc").skipped()).isEqualTo(isKept ? 1 : 0);
+    assertThat(site.publish().containsKey(url)).isEqualTo(isKept);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          200 | X-Iinfo | <meta name=robots content=NOINDEX><script src="/_Incapsula_Resource?S">   | true
+          403 | X-Iinfo | <meta name=robots content=noindex><iframe src="/_Incapsula_Resource?S">   | true
+          200 | Server  | <title>Wait</title><script id="anubis_challenge" type="application/json"> | true
+          200 | X-Iinfo | <title>A</title><p>noindex<script src="/_Incapsula_Resource?S">           | false
+          200 | X-Iinfo | <p>Opening hours<script src="/_Incapsula_Resource?S">                     | false
+          200 | Server  | <code>&lt;script id="anubis_challenge"&gt;</code>                         | false
+          403 | X-Iinfo | <p>Members only                                                           | false
+          """)
+  void aKnownChallengeLeavesThePage(int status, String header, String html, boolean isChallenge)
+      throws IOException {
+    site.file("a.warc", PAGE + response(APRIL, status, "text/html\r\n" + header + ": 1", html));
+
+    assertThat(site.submit("a.warc").skipped()).isEqualTo(isChallenge ? 1 : 0);
+    assertThat(site.publish().get(URL))
+        .isEqualTo(isChallenge ? "page" : status == 200 ? html : null);
   }
 
   @ParameterizedTest

@@ -98,7 +98,9 @@ class RepeatedBatchTest {
       upload.accept(new Batch("monday", "pages", content, false, Instant.now(), List.of()));
     }
     site.file(
-        "a.warc", record("response", "a", PAGE) + record("response", "c", "301 Moved\r\n\r\n"));
+        "a.warc",
+        record("response", "a", PAGE)
+            + record("response", "c", "301 Moved\r\nLocation: /d\r\n\r\n"));
     site.file("b.jsonl", "{\"url\": \"b\", \"HTML\": \"x\"}\n");
 
     assertThatThrownBy(() -> site.submit(MONDAY, "a.warc", "b.jsonl"))

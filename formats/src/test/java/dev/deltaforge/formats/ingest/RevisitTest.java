@@ -446,7 +446,9 @@ class RevisitTest {
           isRevisit ? "revisit" : "response",
           url,
           digest(payload) + date("WARC-Date", day),
-          OK.replace("200", "" + status) + (isRevisit ? "" : payload));
+          OK.replace("200", "" + status)
+                  .replaceFirst("\r\n", status == 301 ? "\r\nLocation: /moved\r\n" : "\r\n")
+              + (isRevisit ? "" : payload));
     }
   }
 

@@ -885,7 +885,7 @@ class WarcTest extends SiteTest {
   }
 
   private static String status(String url, int status) {
-    return response(url, "", "").replace("200 OK", status + " No");
+    return response(url, "Location: /elsewhere\r\n", "").replace("200 OK", status + " No");
   }
 
   private static String response(String url, String headers, String body) {

@@ -23,6 +23,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WholeFetchesTest {
   private static final String URL = "http://a.test/";
@@ -108,6 +110,51 @@ class WholeFetchesTest {
     assertThat(site.records()).hasSize(2).isEqualTo(before);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "GET, Accept: application/json, 200, true",
+    "GET, Accept: application/json, 404, true",
+    "GET, Sec-Fetch-Dest: image, 200, true",
+    "GET, Sec-Fetch-Dest: image, 403, false",
+    "GET, Sec-Fetch-Dest: empty, 200, false",
+    "HEAD, Accept: */*, 404, false",
+    "POST, Accept: */*, 200, false"
+  })
+  void eachAnswerIsARecordOrIsListed(String method, String header, int status, boolean isRecord)
+      throws IOException {
+    open(Input.fetches("crawl", Fetch.class));
+
+    Submitted sent =
+        send(
+            block("request", "a", "", "%s /a HTTP/1.1\r\n%s\r\n\r\n".formatted(method, header))
+                + response("a", status + " X\r\nContent-Type: application/json", "{}"));
+
+    assertThat(site.records()).hasSize(isRecord ? 1 : 0);
+    assertThat(sent.lost()).hasSize(isRecord ? 0 : 1);
+  }
+
+  @Test
+  void aResourceOfAnyTypeIsARecord() throws IOException {
+    open(Input.fetches("crawl", Download.class));
+
+    send(block("resource", "a", "Content-Type: application/pdf\r\n", "%PDF"));
+
+    assertThat(site.records().at("/0/body").binaryValue()).asString().isEqualTo("%PDF");
+  }
+
+  @Test
+  void aRepeatedLocationCountsOnceAndTwoDifferentOnesAreListed() throws IOException {
+    open(Input.fetches("crawl", Fetch.class));
+
+    Submitted sent =
+        send(
+            response("a", "301 Moved\r\nLocation: /c\r\nLocation: /c", "")
+                + response("b", "301 Moved\r\nLocation: /c\r\nLocation: /d", ""));
+
+    assertThat(site.records().findValuesAsText("location")).containsExactly("/c");
+    assertThat(sent.skipped()).isOne();
+  }
+
   @Test
   void aBodyIsDecompressedWhateverItsTypeAndSize() throws IOException {
     open(Input.fetches("crawl", Download.class));
@@ -118,7 +165,7 @@ class WholeFetchesTest {
         response("a", "200 OK\r\nContent-Type: text/css\r\nContent-Encoding: gzip", packed)
             + response("b", "200 OK\r\nContent-Type: video/mp4", large)
             + response("c", PAGE, "é")
-            + response("d", "301 Moved", "")
+            + response("d", "301 Moved\r\nLocation: /a", "")
             + response("e", "200 OK\r\nContent-Type: text/css\r\nContent-Length: 99", "cut"));
 
     Map<String, String> bodies = new TreeMap<>();
@@ -197,7 +244,8 @@ class WholeFetchesTest {
   void anOptionalStatusGetsOnlyPagesAndAWarning() throws IOException {
     open(Input.of("crawl", MaybeStatus.class, "url"));
 
-    Submitted submitted = send(response("a", PAGE, "a") + response("b", "301 Moved", ""));
+    Submitted submitted =
+        send(response("a", PAGE, "a") + response("b", "301 Moved\r\nLocation: /a", ""));
 
     assertThat(submitted.warnings().toString()).contains("Input.fetches");
     assertThat(site.records()).hasSize(1);
@@ -222,7 +270,10 @@ class WholeFetchesTest {
   }
 
   private String record(String type, String path, String notes, String head, String body) {
-    String block = "HTTP/1.1 " + head + "\r\n\r\n" + body;
+    return block(type, path, notes, "HTTP/1.1 " + head + "\r\n\r\n" + body);
+  }
+
+  private String block(String type, String path, String notes, String block) {
     return "WARC/1.1\r\nWARC-Type: %s\r\nWARC-Target-URI: %s\r\nWARC-Date: %s\r\n%sContent-Length: %d\r\n\r\n%s\r\n\r\n"
         .formatted(
             type,
