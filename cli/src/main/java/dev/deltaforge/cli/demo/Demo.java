@@ -147,13 +147,13 @@ public final class Demo {
   private String nextSteps(String domain) {
     return """
         STORE=%1$s/store
-        ./deltaforge get $STORE domains %2$s
-        ./deltaforge submit $STORE %1$s/day-3
-        ./deltaforge run $STORE
-        ./deltaforge changes $STORE pages | head
-        ./deltaforge serve $STORE    # the API, and a console in your browser
+        %3$s get $STORE domains %2$s
+        %3$s submit $STORE %1$s/day-3
+        %3$s run $STORE
+        %3$s changes $STORE pages | head
+        %3$s serve $STORE    # the API, and a console in your browser
         """
-        .formatted(folder, domain);
+        .formatted(folder, domain, System.getProperty("deltaforge.command", "deltaforge"));
   }
 
   private void tell(String heading, String text) {
