@@ -13,9 +13,13 @@ from collections import defaultdict
 from html.parser import HTMLParser
 from pathlib import Path
 from typing import Any
-from urllib.parse import urldefrag, urljoin, urlsplit
+from urllib.parse import quote, urldefrag, urljoin, urlsplit
 
 LONGEST_CHAIN = 20
+
+
+def requested(base: str, link: str) -> str:
+    return quote(urldefrag(urljoin(base, link)).url, safe="%/:")
 
 
 class Page(HTMLParser):
@@ -30,7 +34,7 @@ class Page(HTMLParser):
     def handle_starttag(self, tag: str, attrs: list[tuple[str, Any]]) -> None:
         named = dict(attrs)
         self.inside = tag
-        self.target = urldefrag(urljoin(self.url, named.get("href", ""))).url
+        self.target = requested(self.url, named.get("href", ""))
         if tag == "link" and named["rel"] == "canonical":
             self.canonical = self.target
         elif tag == "meta" and named["name"] == "robots":
@@ -79,7 +83,7 @@ def take(crawl: dict[str, Any], url: str, response: str) -> None:
         name, value = line.split(": ", 1)
         headers[name.lower()].append(value)
     if status in (301, 302, 307, 308):
-        target = urljoin(url, headers["location"][0])
+        target = requested(url, headers["location"][0])
         if target != url:
             crawl[url] = target
     elif status == 200:
@@ -166,10 +170,13 @@ def tables(crawl: dict[str, Any]) -> dict[str, Any]:
 
     originals = {url: page for url, page in pages.items() if end(url) == url}
     indexed = {url: page for url, page in originals.items() if not page.says("noindex")}
-    links = [
-        {"target": end(target), "source": url, "anchor": anchor}
-        for url, page in originals.items() if not page.says("nofollow")
-        for target, anchor in page.links.items() if end(target) not in (None, url)]
+    anchors = defaultdict(list)
+    for url, page in originals.items():
+        for target, anchor in page.links.items():
+            if not page.says("nofollow") and end(target) not in (None, url):
+                anchors[end(target), url].append(anchor)
+    links = [{"target": target, "source": url, "anchor": texts[0]} for (target, url), texts in anchors.items()]
+    seen["merged links"] = sum(len(texts) > 1 for texts in anchors.values())
     hosts = {(urlsplit(it["source"]).netloc, urlsplit(it["target"]).netloc) for it in links}
     ranks = page_rank({(source, target) for source, target in hosts if source != target})
     documents = [{"url": url, "title": pages[url].title, "cluster": cluster}

@@ -79,7 +79,13 @@ class LinkGraphIT {
     }
     product.run("verify", target).text();
     assertThat(casesSeen)
-        .contains("redirect cycle", "long chain", "canonical cycle", "duplicate", "noindex");
+        .contains(
+            "redirect cycle",
+            "long chain",
+            "canonical cycle",
+            "duplicate",
+            "noindex",
+            "merged links");
   }
 
   private void compare(Object target, Path batches, Path export) throws Exception {

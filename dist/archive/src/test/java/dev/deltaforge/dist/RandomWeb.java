@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 final class RandomWeb implements AutoCloseable {
   private static final int URLS = 240;
   private static final int SITES = 24;
+  private static final String ACCENT = "%C3%A9";
 
   /** Has each file that was to be submitted, in order. */
   final Path batches;
@@ -74,7 +75,16 @@ final class RandomWeb implements AutoCloseable {
           put(first + i, redirect(first + i + 1));
         }
       }
-      case 4 -> IntStream.range(0, 25).forEach(any -> put(random.nextInt(URLS), page("")));
+      case 4 -> {
+        IntStream.range(0, 25).forEach(any -> put(random.nextInt(URLS), page("")));
+        put(
+            first,
+            page(
+                "<a href='%s'>moved</a> <a href='%s'>there</a>"
+                    .formatted(url(first + 1), url(first + 2))));
+        put(first + 1, redirect(first + 2));
+        put(first + 2, page(""));
+      }
       case 5 -> {
         return Files.write(
             batches.resolve("%03d.jsonl".formatted(files++)),
@@ -125,10 +135,11 @@ final class RandomWeb implements AutoCloseable {
     html.append("<p>").append(text).append("<p>");
     for (int i = random.nextInt(5); i >= 0; i--) {
       // A few addresses get most of the links.
-      String target = url(random.nextInt(1 + random.nextInt(URLS)));
+      String target = url(random.nextInt(1 + random.nextInt(URLS))).replace(ACCENT, "é");
       html.append(
-          " <a %shref='%s'>more</a>"
-              .formatted(pick("", "", "", "rel=nofollow "), pick(target, target + "#top", "/0")));
+          " <a %shref='%s'>more%d</a>"
+              .formatted(
+                  pick("", "", "", "rel=nofollow "), pick(target, target + "#top", "/0"), i));
     }
     return new Answer(
         200,
@@ -148,7 +159,7 @@ final class RandomWeb implements AutoCloseable {
   }
 
   private static String url(int id) {
-    return "http://site%d.test/%d".formatted(id % SITES, id / SITES);
+    return "http://site%d.test/%d%s".formatted(id % SITES, id / SITES, id % 7 == 3 ? ACCENT : "");
   }
 
   private void answer(HttpExchange exchange) throws IOException {
@@ -170,6 +181,7 @@ final class RandomWeb implements AutoCloseable {
             "--quiet",
             "--no-config",
             "--tries=1",
+            "--local-encoding=utf-8",
             "--no-http-keep-alive",
             "-ehttp_proxy=127.0.0.1:" + server.getAddress().getPort(),
             "--input-file=" + Files.write(folder.resolve("urls"), changed),

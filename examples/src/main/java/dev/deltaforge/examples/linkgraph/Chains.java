@@ -9,6 +9,7 @@ import dev.deltaforge.api.Rows;
 import dev.deltaforge.examples.webindex.Document;
 import dev.deltaforge.examples.webindex.ParsedFetches;
 import dev.deltaforge.examples.webindex.ParsedFetches.Answer;
+import dev.deltaforge.examples.webindex.Requested;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,19 +34,31 @@ public final class Chains implements JobModule<Chains.Result> {
   public record Link(String target, String source, String anchor) {}
 
   /**
-   * What one fetch says of its address. Of several spellings of an address, the first counts.
+   * What one fetch says of its address. Of several spellings of an address, the least counts.
    *
+   * @param isBlank an error, or a redirect to another spelling, hides nothing
+   * @param isOddlySpelt crawlers request an address in its normal form, so that is the fresher
    * @param lands its own address, that of its redirect, or {@link #NOWHERE}
    */
-  record Stop(String fetchedAs, String url, String lands, Optional<Marks> page) {
+  record Stop(
+      boolean isBlank,
+      boolean isOddlySpelt,
+      String fetchedAs,
+      String url,
+      String lands,
+      Optional<Marks> page) {
     static Stop of(Document it) {
-      Marks marks = new Marks(it.title(), it.canonical(), it.noindex());
-      return new Stop(it.url(), it.address(), it.address(), Optional.of(marks));
+      String url = Requested.form(it.address());
+      Marks marks = new Marks(it.title(), it.canonical().map(Requested::form), it.noindex());
+      return new Stop(false, !url.equals(it.url()), it.url(), url, url, Optional.of(marks));
     }
 
     static Stop of(Answer it) {
-      String lands = it.status() / 100 == 2 ? it.address() : it.redirect().orElse(NOWHERE);
-      return new Stop(it.url(), it.address(), lands, Optional.empty());
+      String url = Requested.form(it.address());
+      boolean isFile = it.status() / 100 == 2;
+      String lands = isFile ? url : it.redirect().map(Requested::form).orElse(NOWHERE);
+      boolean isBlank = lands.equals(NOWHERE) || (!isFile && lands.equals(url));
+      return new Stop(isBlank, !url.equals(it.url()), it.url(), url, lands, Optional.empty());
     }
 
     boolean redirects() {
@@ -57,7 +70,10 @@ public final class Chains implements JobModule<Chains.Result> {
 
   record Hop(String from, String to) {}
 
-  record Written(String fetchedAs, Link link) {}
+  record Written(String fetchedAs, Placed link) {}
+
+  /** A link, and its number on its page. */
+  record Placed(int place, Link link) {}
 
   @Override
   public Result define(Pipeline pipeline) {
@@ -153,23 +169,35 @@ public final class Chains implements JobModule<Chains.Result> {
         .flatMap(Written.class, Chains::written)
         .groupBy(String.class, Written::fetchedAs)
         .semiJoin("links of originals", originals.groupBy(String.class, Stop::fetchedAs))
-        .map(Link.class, Written::link)
-        .groupBy(String.class, Link::target)
+        .map(Placed.class, Written::link)
+        .groupBy(String.class, it -> it.link().target())
         .leftJoin(
-            "resolve links", aliases.groupBy(String.class, Alias::url), Link.class, Chains::resolve)
-        .filter(link -> !link.target().equals(NOWHERE) && !link.target().equals(link.source()));
+            "resolve links",
+            aliases.groupBy(String.class, Alias::url),
+            Placed.class,
+            Chains::resolve)
+        .filter(
+            it ->
+                !it.link().target().equals(NOWHERE)
+                    && !it.link().target().equals(it.link().source()))
+        // Several links of a page may end at one address.
+        .groupBy(Hop.class, it -> new Hop(it.link().source(), it.link().target()))
+        .reduce("first link to each end", min(Placed.class, it -> it))
+        .map(Link.class, (hop, first) -> first.link());
   }
 
   private static void written(Document page, Consumer<Written> out) {
-    String source = page.address();
-    for (var link : page.links()) {
-      out.accept(new Written(page.url(), new Link(link.target(), source, link.anchor())));
+    String source = Requested.form(page.address());
+    int place = 0;
+    for (var it : page.links()) {
+      Link link = new Link(Requested.form(it.target()), source, it.anchor());
+      out.accept(new Written(page.url(), new Placed(place++, link)));
     }
   }
 
-  private static Link resolve(Link link, Optional<Alias> alias) {
-    return alias
-        .map(it -> new Link(it.target().orElse(NOWHERE), link.source(), link.anchor()))
-        .orElse(link);
+  private static Placed resolve(Placed written, Optional<Alias> alias) {
+    Link link = written.link();
+    String end = alias.map(it -> it.target().orElse(NOWHERE)).orElse(link.target());
+    return new Placed(written.place(), new Link(end, link.source(), link.anchor()));
   }
 }

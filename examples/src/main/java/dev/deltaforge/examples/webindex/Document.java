@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A parsed page.
@@ -27,9 +29,12 @@ public record Document(
     boolean noindex,
     boolean nofollow,
     List<Outlink> links) {
+  private static final Pattern RULE_WITH_A_VALUE =
+      Pattern.compile(
+          "(max-snippet|max-image-preview|max-video-preview|unavailable_after)\\s*:\\s*[^\\s,;]*");
+
   /** Any other word before a colon names the robot that the rest is meant for. */
-  private static final Set<String> RULES_WITH_VALUES =
-      Set.of("max-snippet", "max-image-preview", "max-video-preview", "unavailable_after");
+  private static final Pattern WORD = Pattern.compile("([a-z*][^\\s,;:]*+)(\\s*+:)?");
 
   /**
    * Parses the page at {@code url}, which must have a normal form.
@@ -50,7 +55,8 @@ public record Document(
         page.head()
             .canonical()
             .flatMap(link -> new Targets(link.base()).of(link.href()))
-            .filter(target -> !target.equals(Page.normalForm(source))),
+            .filter(
+                target -> !Requested.form(target).equals(Requested.form(Page.normalForm(source)))),
         rules.contains("noindex") || rules.contains("none"),
         rules.contains("nofollow") || rules.contains("none"),
         extract.links());
@@ -67,12 +73,13 @@ public record Document(
   }
 
   private static void addRules(String list, Set<String> rules) {
-    for (String rule : list.toLowerCase(Locale.ROOT).split(",", -1)) {
-      String[] parts = rule.split(":", 2);
-      if (parts.length == 1) {
-        rules.addAll(List.of(rule.trim().split("\\s+", -1)));
-      } else if (!RULES_WITH_VALUES.contains(parts[0].trim()) && !parts[0].trim().contains(" ")) {
-        return;
+    Matcher word =
+        WORD.matcher(RULE_WITH_A_VALUE.matcher(list.toLowerCase(Locale.ROOT)).replaceAll(" "));
+    for (boolean isForAll = true; word.find(); ) {
+      if (word.group(2) != null) {
+        isForAll = word.group(1).equals("*");
+      } else if (isForAll) {
+        rules.add(word.group(1));
       }
     }
   }

@@ -104,6 +104,11 @@ class OtherJavasTest {
           }
         }
       }
+      for (String odd : List.of("http://[::1%＃]/", "http://a＃b/", "ftp://[::1%？]/")) {
+        String links = "<a href=z>1</a><a href='//b/c'>2</a><a href='http://b/d'>3</a>";
+        write(parse.apply(URL, "<a href='%s'>0</a>".formatted(odd)), out);
+        write(parse.apply(URL, "<base href='%s'>".formatted(odd) + links), out);
+      }
       Fuzz fuzz = new Fuzz(5);
       for (int i = 0; i < Integer.getInteger("fuzz.cases", 10_000); i++) {
         String url = fuzz.absoluteUrl();

@@ -39,7 +39,22 @@ public final class Addresses {
   /** Returns the absolute address, or an empty string. Throws where jsoup does. */
   public static String resolve(String base, String href) {
     return onTheWeb(CONTROLS.removeFrom(base), withoutNewerScheme(CONTROLS.removeFrom(href)))
-        .orElseGet(() -> askJsoup(base, href));
+        .orElseGet(() -> askJsoupAsOnJava17(base, href));
+  }
+
+  /** Newer Javas also take some hosts that Java 17 refuses, in a base or in the result. */
+  private static String askJsoupAsOnJava17(String base, String href) {
+    String absolute = askJsoup(hasRefusedHost(base) ? "" : base, href);
+    return absolute.startsWith("http") && hasRefusedHost(absolute) ? "" : absolute;
+  }
+
+  private static boolean hasRefusedHost(String text) {
+    try {
+      URL url = new URL(null, CONTROLS.removeFrom(text), ONLY_PARSES);
+      return WITH_A_HOST.contains(url.getProtocol()) && NOT_IN_A_HOST.matchesAnyOf(url.getHost());
+    } catch (MalformedURLException e) {
+      return false;
+    }
   }
 
   static String askJsoup(String base, String href) {

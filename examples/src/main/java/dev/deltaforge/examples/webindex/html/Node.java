@@ -19,6 +19,9 @@ class Node {
     final int end;
     int start;
 
+    /** An unclosed link is copied into each later block, and the copies share its attributes. */
+    private String value;
+
     Run(byte[] source, int start, int end) {
       this.source = source;
       this.start = start;
@@ -27,6 +30,14 @@ class Node {
 
     String decode() {
       return new String(source, start, end - start, UTF_8);
+    }
+
+    /** Decodes an attribute's value, only once. */
+    String value() {
+      if (value == null) {
+        value = decode();
+      }
+      return value;
     }
 
     boolean isBlank() {

@@ -90,10 +90,10 @@ final class Text {
     keepers -= element.is(Tag.KEEPS_SPACES) ? 1 : 0;
     if (isAnchor(element)) {
       Started anchor = started.remove(started.size() - 1);
-      String rel = element.rel == null ? "" : element.rel.decode();
+      String rel = element.rel == null ? "" : element.rel.value();
       String text =
           since(anchor.textStart(), (utf8, from, to) -> new String(utf8, from, to - from, UTF_8));
-      anchors.set(anchor.index(), new Anchor(base, element.href.decode(), rel, text));
+      anchors.set(anchor.index(), new Anchor(base, element.href.value(), rel, text));
     }
     if (chars[length - 1] == ' ') {
       return;

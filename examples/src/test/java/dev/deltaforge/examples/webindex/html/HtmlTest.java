@@ -41,6 +41,15 @@ class HtmlTest {
     assertThat(isSupportedAndReadRightly(html)).isTrue();
   }
 
+  @Test
+  void theCopiesOfAnUnclosedLinkShareItsAddress() {
+    var anchors = Html.read(Utf8.of("<p><a href=data:long rel=nofollow>a<p>b<p>c"), URL).anchors();
+
+    assertThat(anchors).hasSize(3);
+    assertThat(anchors.get(2).href()).isSameAs(anchors.get(0).href());
+    assertThat(anchors.get(2).rel()).isSameAs(anchors.get(0).rel());
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
