@@ -38,7 +38,6 @@ public final class WarcPages implements FieldChunker.Records {
 
   private static final int MOST_DETOURS = 4_000;
 
-  private final LongConsumer gather;
   private final String deleteMarker;
   private final FetchFields wanted;
   private final Consumer<SkippedRecords> onSkipped;
@@ -96,12 +95,10 @@ public final class WarcPages implements FieldChunker.Records {
   /**
    * Takes over {@code in}.
    *
-   * @param gather waits until so many more bytes of the archive have arrived
    * @param onSkipped is told of each skipped record whose page may exist
    */
   public WarcPages(
       InputStream in,
-      LongConsumer gather,
       String deleteMarker,
       FetchFields wanted,
       Consumer<SkippedRecords> onSkipped,
@@ -109,7 +106,6 @@ public final class WarcPages implements FieldChunker.Records {
     this.limits = limits;
     this.wanted = wanted;
     this.in = in;
-    this.gather = gather;
     this.deleteMarker = deleteMarker;
     this.onSkipped = onSkipped;
   }
@@ -144,6 +140,21 @@ public final class WarcPages implements FieldChunker.Records {
       return fields;
     } catch (RuntimeException e) {
       throw Corruption.of(e);
+    }
+  }
+
+  /** Begins the next record, whose header lies within the look ahead of the last. */
+  @Override
+  public long bytesForNext() {
+    if (ahead == null && failureAhead == null) {
+      lookAhead();
+    }
+    try {
+      long size = ahead == null || ahead.record() == null ? 0 : ahead.record().body().size();
+      return Math.min(size, Long.MAX_VALUE - READ_AHEAD) + READ_AHEAD;
+    } catch (IOException e) {
+      failureAhead = e;
+      return 0;
     }
   }
 
@@ -232,15 +243,12 @@ public final class WarcPages implements FieldChunker.Records {
       WarcRecord record, List<String> urls, Runnable outgrow, BlockCheck check) throws IOException {
     String url = urls.get(0);
     NamedValue key = NamedValue.ofText("url", url.getBytes(UTF_8));
-    long size = record.body().size();
-    LongConsumer outgrowOnceArrived =
+    LongConsumer outgrowIfAllowed =
         bytes -> {
           limits.checkPage(bytes);
-          // Or else a slow client would hold the turn for as long as it takes to send the page.
-          gather.accept(size + READ_AHEAD);
           outgrow.run();
         };
-    WarcCapture capture = WarcCapture.of(record, url, wanted, outgrowOnceArrived, check);
+    WarcCapture capture = WarcCapture.of(record, url, wanted, outgrowIfAllowed, check);
     check.finish();
     boolean hasUrl = urls.size() == 1 && key.size() <= LONGEST_URL;
     // The library has replaced the bytes, so several URLs would have this one key.

@@ -70,6 +70,11 @@ public interface Source {
   /** Waits until so many more bytes can be read without waiting for a client. */
   default void gather(long bytes) {}
 
+  /** Returns whether {@link #gather} would not wait. */
+  default boolean hasGathered(long bytes) {
+    return true;
+  }
+
   /** The kinds of file that a batch may have. */
   enum SourceFormat {
     JSON_LINES("line"),

@@ -101,11 +101,11 @@ public final class SourceReader implements Closeable {
               () ->
                   new WarcPages(
                       bytes,
-                      source::gather,
                       input.deleteMarker(),
                       FetchFields.of(input.shape(), schema.current(), warnings),
                       onSkipped,
                       limits),
+              source::hasGathered,
               buffers,
               borrower);
       case PARQUET ->

@@ -82,4 +82,9 @@ public record UploadSource(
   public void gather(long count) {
     bytes.gather(count);
   }
+
+  @Override
+  public boolean hasGathered(long count) {
+    return bytes.isComplete() || bytes.gathered() >= count;
+  }
 }

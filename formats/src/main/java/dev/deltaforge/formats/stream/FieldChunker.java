@@ -7,6 +7,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 
 /** Gathers the records of a format whose reader finds their fields itself. */
 public final class FieldChunker extends Chunker<FieldChunker.Records> {
@@ -25,10 +27,25 @@ public final class FieldChunker extends Chunker<FieldChunker.Records> {
      *     until no other chunk has outgrown its share, or throws {@code OVERLOADED}.
      */
     List<NamedValue> next(Runnable outgrow) throws IOException;
+
+    /**
+     * Returns how many more bytes of the source must have arrived for {@link #next} not to wait.
+     */
+    long bytesForNext();
   }
 
-  public FieldChunker(Opener<Records> opener, BufferPool buffers, Borrower borrower) {
+  private final LongPredicate haveArrived;
+
+  /** {@code haveArrived} says whether so many more bytes can be read without the client. */
+  public FieldChunker(
+      Opener<Records> opener, LongPredicate haveArrived, BufferPool buffers, Borrower borrower) {
     super(opener, buffers, borrower);
+    this.haveArrived = haveArrived;
+  }
+
+  @Override
+  public void prepare(LongConsumer gather) throws IOException {
+    gather.accept(source().bytesForNext());
   }
 
   @Override
@@ -37,8 +54,8 @@ public final class FieldChunker extends Chunker<FieldChunker.Records> {
     List<List<NamedValue>> records = new ArrayList<>();
     int length = 0;
     try {
-      // Others wait for the turn, and the next record may be slow to arrive.
-      while (length < (mib << 20) / 4 * 3 && !ended && !loan.hasOutgrown()) {
+      // Others wait for the turn and the share, so the chunk ends before a record that is not here.
+      while (length < (mib << 20) / 4 * 3 && !ended && !loan.hasOutgrown() && hasNextArrived()) {
         length += readInto(records, loan);
       }
       if (length > (mib + BufferPool.OVERHEAD_MIB) << 20) {
@@ -48,6 +65,15 @@ public final class FieldChunker extends Chunker<FieldChunker.Records> {
     } catch (RuntimeException | Error e) {
       loan.close();
       throw e;
+    }
+  }
+
+  private boolean hasNextArrived() {
+    try {
+      return haveArrived.test(source().bytesForNext());
+    } catch (IOException e) {
+      endWith(e);
+      return false;
     }
   }
 

@@ -55,7 +55,8 @@ public final class LineChunker extends Chunker<InputStream> {
 
   @Override
   public Chunk next(int mib) {
-    BufferPool.Loan loan = buffers.borrow(mib);
+    // The last chunk may have been larger.
+    BufferPool.Loan loan = buffers.borrow(Math.max(mib, ((carried.length + TAIL_READ) >> 20) + 1));
     filling = loan;
     try {
       System.arraycopy(carried, 0, loan.bytes, 0, carried.length);
@@ -75,7 +76,8 @@ public final class LineChunker extends Chunker<InputStream> {
   /** Fills three quarters of the array, goes on to the end of a line, and returns where that is. */
   private int fill(BufferPool.Loan loan) {
     try {
-      for (int bulk = loan.bytes.length / 4 * 3; length < bulk && !ended; ) {
+      // A long line ends its chunk, so that the next line has the whole limit for itself.
+      for (int bulk = isLong ? 0 : loan.bytes.length / 4 * 3; length < bulk && !ended; ) {
         read(loan, Math.min(BULK_READ, bulk - length));
       }
       boolean mayGrow = isLong || converted != null;

@@ -138,12 +138,7 @@ class HeapLimitsTest extends SiteTest {
 
     try (var pages =
         new WarcPages(
-            stream(record),
-            bytes -> {},
-            "deleted",
-            FetchFields.PAGES,
-            skipped -> {},
-            buffers.limits())) {
+            stream(record), "deleted", FetchFields.PAGES, skipped -> {}, buffers.limits())) {
       assertThatThrownBy(() -> pages.next(() -> {})).hasMessageContaining("larger heap");
     }
   }

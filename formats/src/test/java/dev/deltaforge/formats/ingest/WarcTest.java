@@ -50,6 +50,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -776,13 +777,15 @@ class WarcTest extends SiteTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, true", "12, true", "69, false"})
-  void aClientIsNeverAwaitedWhileItsLargePageHasTheTurn(int pageMib, boolean fits) {
-    String page = response(url("large"), "", "x".repeat(pageMib << 20));
+  @CsvSource({"3, x, true", "12, x, true", "8, é, true", "69, x, false"})
+  void aClientIsNeverAwaitedWhileItsChunkHasAShareOrTheTurn(
+      int pageMib, String letter, boolean fits) {
+    String page = response(url("large"), "", letter.repeat(pageMib << 20));
     String video = response(url("video"), "Content-Type: video/mp4\r\n", "x".repeat(12 << 20));
+    String image = response(url("image"), "Content-Type: image/png\r\n", "x".repeat(200_000));
     BufferPool buffers = new BufferPool(64 << 20, Duration.ZERO, HeapLimits.ofThisProcess());
     InputStream client =
-        new ByteArrayInputStream((page + video).getBytes(ISO_8859_1)) {
+        new ByteArrayInputStream((page + video + image.repeat(60)).getBytes(ISO_8859_1)) {
           @Override
           public synchronized int read(byte[] into, int offset, int length) {
             takeAndReturnTheTurn(buffers);
@@ -790,25 +793,25 @@ class WarcTest extends SiteTest {
           }
         };
 
-    try (Chunk chunk =
+    List<Integer> lengths =
         new UploadAdmission(64 << 20, Duration.ZERO)
             .receive(
                 client,
                 UploadWait.ALONE,
                 bytes ->
-                    firstChunk(
+                    chunksOf(
                         new UploadSource(
                             "a.warc",
                             StreamCompression.UNSTATED,
                             bytes,
                             false,
                             Source.Decompressor::open),
-                        buffers))) {
-      assertThat(chunk.length() > 1 << 20).as("the page was taken").isEqualTo(fits);
-    }
+                        buffers));
+
+    assertThat(lengths.get(0) > 1 << 20).as("the page was taken").isEqualTo(fits);
   }
 
-  /** Fails at once if another chunk has the turn. */
+  /** Fails at once if another chunk has the turn, or any share of 64 MiB. */
   private static void takeAndReturnTheTurn(BufferPool buffers) {
     FieldChunker.Records large =
         new FieldChunker.Records() {
@@ -819,37 +822,47 @@ class WarcTest extends SiteTest {
           }
 
           @Override
+          public long bytesForNext() {
+            return 0;
+          }
+
+          @Override
           public void close() {}
         };
-    new FieldChunker(() -> large, buffers, BufferPool.Borrower.FILE).next(1).close();
+    new FieldChunker(() -> large, any -> true, buffers, BufferPool.Borrower.FILE).next(63).close();
   }
 
-  private static Chunk firstChunk(Source archive, BufferPool buffers) {
-    try {
-      return new SourceReader(archive)
-          .chunks(
-              InputSchema.of(Site.PAGES),
-              Site.PAGES,
-              skipped -> {},
-              warning -> {},
-              buffers,
-              Reading.NEW)
-          .next(16);
+  /** Reads it as the parser does, and returns the chunks' lengths. */
+  private static List<Integer> chunksOf(Source archive, BufferPool buffers) {
+    List<Integer> lengths = new ArrayList<>();
+    try (var chunker =
+        new SourceReader(archive)
+            .chunks(
+                InputSchema.of(Site.PAGES),
+                Site.PAGES,
+                skipped -> {},
+                warning -> {},
+                buffers,
+                Reading.NEW)) {
+      while (chunker.hasNext()) {
+        chunker.prepare(archive::gather);
+        try (Chunk chunk = chunker.next(16)) {
+          lengths.add(chunk.length());
+        }
+      }
+      chunker.checkEnd();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    return lengths;
   }
 
   private static Chunk firstChunk(InputStream archive, BufferPool buffers) {
     return new FieldChunker(
             () ->
                 new WarcPages(
-                    archive,
-                    bytes -> {},
-                    "deleted",
-                    FetchFields.PAGES,
-                    onSkipped -> {},
-                    buffers.limits()),
+                    archive, "deleted", FetchFields.PAGES, onSkipped -> {}, buffers.limits()),
+            any -> true,
             buffers,
             BufferPool.Borrower.FILE)
         .next(16);

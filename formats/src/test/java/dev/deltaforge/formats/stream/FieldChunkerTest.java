@@ -55,8 +55,14 @@ class FieldChunkerTest {
           }
 
           @Override
+          public long bytesForNext() {
+            return 0;
+          }
+
+          @Override
           public void close() {}
         };
-    return new FieldChunker(() -> endless, buffers, BufferPool.Borrower.FILE).next(mib);
+    return new FieldChunker(() -> endless, any -> true, buffers, BufferPool.Borrower.FILE)
+        .next(mib);
   }
 }

@@ -9,15 +9,19 @@ import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
 
 /**
- * Keeps connections that have shown no right to a share of the process's file descriptors, by
- * closing the one that has been quiet longest. Thread-safe.
+ * Keeps connections that have shown no right to a share of the process's file descriptors and heap,
+ * by closing the one that has been quiet longest. Thread-safe.
  */
 final class AnonymousConnections implements Connection.Listener {
-  private final long most =
-      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-          ? unix.getMaxFileDescriptorCount() / 3
-          : Long.MAX_VALUE;
+  private final long most;
   private final Set<EndPoint> quietestFirst = new LinkedHashSet<>();
+
+  AnonymousConnections(long mostForTheHeap) {
+    most =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? Math.min(mostForTheHeap, unix.getMaxFileDescriptorCount() / 3)
+            : mostForTheHeap;
+  }
 
   @Override
   public void onOpened(Connection connection) {

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.PreEncodedHttpField;
 import org.eclipse.jetty.http.UriCompliance;
@@ -39,6 +40,9 @@ public final class Listener implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
   private static final int SPARE_THREADS = 128;
   private static final int BACKLOG = 4096;
+
+  /** An idle one takes a few kilobytes. Beyond so many, each is closed after its response. */
+  private static final long MOST_KEPT_CONNECTIONS = Runtime.getRuntime().maxMemory() / (64 << 10);
 
   private static final Duration IDLE_CONNECTION = Duration.ofSeconds(60);
   private static final Duration GRACE = Duration.ofSeconds(5);
@@ -62,7 +66,7 @@ public final class Listener implements AutoCloseable {
   private final Metrics metrics;
   private final GracefulHandler requests = new GracefulHandler();
   private final HeldRequests held = new HeldRequests();
-  private final AnonymousConnections anonymous = new AnonymousConnections();
+  private final AnonymousConnections anonymous = new AnonymousConnections(MOST_KEPT_CONNECTIONS);
   private final Javalin javalin;
 
   public Listener(ListenAddress address, List<Route> routes, Metrics metrics) {
@@ -188,6 +192,8 @@ public final class Listener implements AutoCloseable {
   private ServerConnector connector(Server server, HttpConfiguration http) {
     // A path is only ever split into names, and never names a file, so an id may hold a slash.
     http.setUriCompliance(UriCompliance.LEGACY);
+    // This cache would take 100 KB for each connection.
+    http.setHeaderCacheSize(0);
     var plain = new LongHeaderLimiter(http);
     ServerConnector connector;
     if (address.tls().isPresent()) {
@@ -200,6 +206,13 @@ public final class Listener implements AutoCloseable {
       connector = new HealingConnector(server, plain);
     }
     connector.addBean(anonymous);
+    http.addCustomizer(
+        (request, responseHeaders) -> {
+          if (connector.getConnectedEndPoints().size() > MOST_KEPT_CONNECTIONS) {
+            responseHeaders.put(HttpFields.CONNECTION_CLOSE);
+          }
+          return request;
+        });
     connector.setHost(address.host());
     connector.setPort(address.port());
     connector.setAcceptQueueSize(BACKLOG);

@@ -95,7 +95,6 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
     private final BlockingQueue<Optional<Link.Question>> calls = new LinkedBlockingQueue<>();
     private final AtomicInteger waiting = new AtomicInteger();
     private UploadContext begun;
-    private long received;
 
     Forwarding(InputStream body, UploadWait queue) {
       this.body = body;
@@ -142,18 +141,18 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
       question.answer(() -> call.verb() == Verb.READ ? read() : WIRE.write(make(call)));
     }
 
-    /** Returns no bytes at the end. A client that stalls holds less than it has sent. */
+    /** Returns no bytes at the end. It waits for the client only with the least piece in hand. */
     private byte[] read() throws IOException {
-      int first = body.read();
-      if (first < 0) {
-        return new byte[0];
+      byte[] least = body.readNBytes(LEAST_BYTES);
+      if (least.length < LEAST_BYTES || body.available() == 0) {
+        return least;
       }
-
-      byte[] bytes = new byte[(int) Math.max(LEAST_BYTES, Math.min(MOST_BYTES, received / 2))];
-      bytes[0] = (byte) first;
-      int size = 1 + body.readNBytes(bytes, 1, bytes.length - 1);
-      received += size;
-      return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+      byte[] bytes = Arrays.copyOf(least, MOST_BYTES);
+      int size = LEAST_BYTES;
+      for (int ready; size < MOST_BYTES && (ready = body.available()) > 0; ) {
+        size += body.readNBytes(bytes, size, Math.min(ready, MOST_BYTES - size));
+      }
+      return size == MOST_BYTES ? bytes : Arrays.copyOf(bytes, size);
     }
 
     private Object make(Call call) {
@@ -194,7 +193,10 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
     }
 
     private RuntimeException failureOf(Throwable cause, Lease worker) {
-      if (cause instanceof Error error) {
+      if (cause instanceof OutOfMemoryError) {
+        return new DeltaForgeException(
+            ErrorCode.UNAVAILABLE, "The worker process ran out of heap." + AGAIN, cause);
+      } else if (cause instanceof Error error) {
         throw error;
       } else if (cause instanceof RuntimeException own) {
         return own;

@@ -143,6 +143,8 @@ public final class UploadService implements BiConsumer<Link, Link.Question> {
       @Override
       protected int readSome(byte[] into, int offset, int length) throws IOException {
         if (!piece.hasRemaining() && !hasEnded) {
+          // A slow client must not keep the last piece in the heap.
+          piece = ByteBuffer.allocate(0);
           ahead = Math.min(ahead + 1, MOST_PIECES_AHEAD);
           while (asked.size() < ahead) {
             asked.add(ask(Verb.READ, null));
