@@ -1,5 +1,6 @@
 package dev.deltaforge.hdfs;
 
+import java.util.regex.Matcher;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
@@ -40,10 +41,12 @@ record Hdfs(
     AtomicLong failoversAtBarrier,
     RouterCheck router,
     StoreOwner owner) {
-  /** DataNodes run, and none has failed this write, yet none takes it; or a quota on space. */
-  private static final Pattern NO_ROOM =
-      Pattern.compile(
-          "written to 0 of .* are [1-9]\\d* datanode\\(s\\) running and (0|no) node|DiskSpace quota");
+  /** DataNodes run, yet none has taken a write. */
+  private static final Pattern NO_TAKER =
+      Pattern.compile("written to 0 of .* are ([1-9]\\d*) datanode\\(s\\) running and (\\w+) node");
+
+  /** By default a DataNode takes a block only if so much more is free. */
+  private static final long DATANODE_MARGIN_BYTES = 1L << 30;
 
   /**
    * Stands for a colon, as in Cygwin. HDFS allows none in a name, but a store that is copied from a
@@ -265,10 +268,29 @@ record Hdfs(
     }
   }
 
+  /** Returns how many more bytes fit on each of so many DataNodes, if they are equally full. */
+  long roomOnEachOf(int dataNodes) throws IOException {
+    long unusable = DATANODE_MARGIN_BYTES + client.getDefaultBlockSize(root);
+    return Math.max(0, client.getStatus().getRemaining() / dataNodes - unusable);
+  }
+
+  /** A full DataNode fails a write, and is then excluded as a broken one is. */
+  private boolean isForLackOfRoom(String reason) {
+    Matcher write = NO_TAKER.matcher(reason);
+    if (!write.find()) {
+      return reason.contains("DiskSpace quota");
+    }
+    try {
+      return write.group(2).matches("0|no") || roomOnEachOf(Integer.parseInt(write.group(1))) == 0;
+    } catch (IOException unknown) {
+      return false;
+    }
+  }
+
   DeltaForgeException failure(String action, String path, IOException cause) {
     // An exception from a server carries that server's stack trace in its message.
     String reason = cause.toString().lines().findFirst().orElse("");
-    if (NO_ROOM.matcher(reason).find()) {
+    if (isForLackOfRoom(reason)) {
       return new DiskFullException(
           "Cannot %s %s (%s).".formatted(action, resolve(path), reason), cause);
     }

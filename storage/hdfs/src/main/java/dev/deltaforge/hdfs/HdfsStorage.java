@@ -180,6 +180,16 @@ final class HdfsStorage implements FolderStorage {
     }
   }
 
+  /** Each byte is kept on as many DataNodes as it has replicas. */
+  @Override
+  public OptionalLong freeBytes() {
+    try {
+      return OptionalLong.of(hdfs.roomOnEachOf(hdfs.client().getDefaultReplication()));
+    } catch (IOException unknown) {
+      return OptionalLong.empty();
+    }
+  }
+
   @Override
   public String route() {
     return CountedFailovers.HINT.lastAnswered();

@@ -189,6 +189,11 @@ final class S3Storage implements Storage {
   }
 
   @Override
+  public OptionalLong freeBytes() {
+    return OptionalLong.empty();
+  }
+
+  @Override
   public void close() {}
 
   /**

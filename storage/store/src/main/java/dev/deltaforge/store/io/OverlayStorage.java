@@ -146,4 +146,9 @@ public final class OverlayStorage implements Storage {
 
   @Override
   public void close() {}
+
+  @Override
+  public OptionalLong freeBytes() {
+    return store.freeBytes();
+  }
 }

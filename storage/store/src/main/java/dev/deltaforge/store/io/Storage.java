@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 
 /**
  * The place that holds a store: an {@link ObjectStore}, with what a provider may do better or
- * besides. Every method here has a default that is right for a bucket. Thread-safe.
+ * besides. Each default is right for a bucket. Thread-safe.
  */
 public interface Storage extends ObjectStore {
   /** As {@link #at}, for files that are no store's, whatever their folders are called. */
@@ -261,10 +261,11 @@ public interface Storage extends ObjectStore {
     return OptionalLong.empty();
   }
 
-  /** Returns how many more bytes fit, if that is known. This is a hint, and never fails. */
-  default OptionalLong freeBytes() {
-    return OptionalLong.empty();
-  }
+  /**
+   * Returns how many more bytes fit, or none if that has no limit or cannot be found out now. This
+   * never fails.
+   */
+  OptionalLong freeBytes();
 
   /** Frees the room of folders whose {@link #delete} was cut short. It needs none itself. */
   default void finishDeletes() {}

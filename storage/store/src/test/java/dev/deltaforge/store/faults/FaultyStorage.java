@@ -128,4 +128,9 @@ public abstract class FaultyStorage implements Storage {
           return null;
         });
   }
+
+  @Override
+  public OptionalLong freeBytes() {
+    return OptionalLong.empty();
+  }
 }
