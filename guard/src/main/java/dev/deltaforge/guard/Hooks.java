@@ -276,6 +276,8 @@ final class Hooks {
     Rule started =
         forJob((guard, program, unused) -> guard.scratchFiles.afterStart((Process) program));
     afterwards("java.lang.ProcessImpl", "<init>", "(", started, 0);
+    Rule ended = forJob((guard, program, unused) -> guard.scratchFiles.afterWait());
+    afterwards("java.lang.ProcessImpl", "waitFor", "(", ended, 0);
   }
 
   private void defaults() {

@@ -59,6 +59,12 @@ final class ScratchRules {
     return Hook.PROCEED;
   }
 
+  /** The program may have unpacked old files, and the call that uses them may last long. */
+  Object afterWait() {
+    scratch.ageCanaryIfDue();
+    return Hook.PROCEED;
+  }
+
   void beforeUse(Path path) {
     noteLoss(expected.lostOnTheWayTo(path));
   }

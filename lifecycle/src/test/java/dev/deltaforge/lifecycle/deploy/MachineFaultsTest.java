@@ -322,6 +322,20 @@ class MachineFaultsTest {
     assertThat(words.words()).doesNotContain("guess");
   }
 
+  @Test
+  void soIsOneThatComesBeforeThatCallHasEnded() {
+    assertThatThrownBy(
+            () ->
+                askWithAProgram(
+                    """
+                    Path model = Files.createTempDirectory(null).resolve("words");
+                    new ProcessBuilder("sh", "-c", "sleep 1; touch -t 200101010000 $0", model.toString()).start().waitFor();
+                    String top = model.getParent().getParent().getParent().toString();
+                    new ProcessBuilder("sh", "-c", "find $0 -type f -mtime +7 -delete", top).start().waitFor();
+                    return new Note(note.id(), "guess");"""))
+        .hasMessageContaining("Something else has deleted files");
+  }
+
   private void askWithAProgram(String function) throws IOException {
     String code =
         """
