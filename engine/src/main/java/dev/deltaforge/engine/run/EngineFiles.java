@@ -14,75 +14,80 @@ import java.util.function.Supplier;
 /**
  * The store's files, for a thread that runs under the job's class loader. Each call switches back
  * to the engine's loader, because Hadoop finds its classes and settings through the context class
- * loader, and the threads that it starts inherit it.
+ * loader, and the threads that it starts inherit it. The calls are also timed.
  */
-record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
+record EngineFiles(FileIO files, ClassLoader loader, StoreClock reading, StoreClock writing)
+    implements FileIO {
   /** Must be called before the job's loader is set. */
-  static FileIO of(FileIO files) {
-    return new EngineFiles(files, Thread.currentThread().getContextClassLoader());
+  static EngineFiles of(FileIO files) {
+    return new EngineFiles(
+        files, Thread.currentThread().getContextClassLoader(), new StoreClock(), new StoreClock());
   }
 
   @Override
   public NewFile create(String path) {
-    return call(loader, () -> new Writer(files.create(path), loader));
+    return call(loader, writing, () -> new Writer(files.create(path), loader, writing));
   }
 
   @Override
   public OpenFile open(String path) {
-    return call(loader, () -> new Reader(files.open(path), loader));
+    return call(loader, reading, () -> new Reader(files.open(path), loader, reading));
   }
 
   @Override
   public void prefetch(String path, int length) {
-    run(loader, () -> files.prefetch(path, length));
+    run(loader, reading, () -> files.prefetch(path, length));
   }
 
   @Override
   public Optional<LongSupplier> cacheMisses() {
-    return call(loader, () -> files.cacheMisses());
+    return call(loader, reading, () -> files.cacheMisses());
   }
 
-  private record Writer(NewFile file, ClassLoader loader) implements NewFile {
+  private record Writer(NewFile file, ClassLoader loader, StoreClock clock) implements NewFile {
     @Override
     public void write(byte[] bytes, int offset, int length) {
-      run(loader, () -> file.write(bytes, offset, length));
+      run(loader, clock, () -> file.write(bytes, offset, length));
     }
 
     @Override
     public void endWriting() {
-      run(loader, () -> file.endWriting());
+      run(loader, clock, () -> file.endWriting());
     }
 
     @Override
     public void finish() {
-      run(loader, () -> file.finish());
+      run(loader, clock, () -> file.finish());
     }
 
     @Override
     public void close() {
-      run(loader, () -> file.close());
+      run(loader, clock, () -> file.close());
     }
   }
 
-  private record Reader(OpenFile file, ClassLoader loader) implements OpenFile {
+  private record Reader(OpenFile file, ClassLoader loader, StoreClock clock) implements OpenFile {
     @Override
     public void read(long position, byte[] into, int offset, int length) {
-      run(loader, () -> file.read(position, into, offset, length));
+      run(loader, clock, () -> file.read(position, into, offset, length));
     }
 
     @Override
     public boolean distrust() {
-      return call(loader, () -> file.distrust());
+      return call(loader, clock, () -> file.distrust());
     }
 
     @Override
     public Optional<OpenFile> behindCopy() {
-      return call(loader, () -> file.behindCopy().map(original -> new Reader(original, loader)));
+      return call(
+          loader,
+          clock,
+          () -> file.behindCopy().map(original -> new Reader(original, loader, clock)));
     }
 
     @Override
     public void close() {
-      run(loader, () -> file.close());
+      run(loader, clock, () -> file.close());
     }
   }
 
@@ -96,19 +101,25 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
             thrown);
   }
 
-  private static void run(ClassLoader loader, Runnable call) {
+  private static void run(ClassLoader loader, StoreClock clock, Runnable call) {
+    long start = System.nanoTime();
     try (var unused = ContextLoader.set(loader)) {
       call.run();
     } catch (RuntimeException e) {
       throw ofStorage(e);
+    } finally {
+      clock.addSince(start);
     }
   }
 
-  private static <T> T call(ClassLoader loader, Supplier<T> call) {
+  private static <T> T call(ClassLoader loader, StoreClock clock, Supplier<T> call) {
+    long start = System.nanoTime();
     try (var unused = ContextLoader.set(loader)) {
       return call.get();
     } catch (RuntimeException e) {
       throw ofStorage(e);
+    } finally {
+      clock.addSince(start);
     }
   }
 }

@@ -17,6 +17,7 @@ import dev.deltaforge.engine.shuffle.ShuffleWriter;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.engine.state.TaskFiles;
+import dev.deltaforge.engine.task.AttemptLog;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
@@ -99,7 +100,7 @@ record StageTask(
     long cpuStart = cpuNanos();
     TaskMonitor.current().computesWith(graph.loader());
     Plan plan = Plan.of(graph);
-    FileIO store = EngineFiles.of(context.files());
+    EngineFiles store = EngineFiles.of(context.files());
     Thresholds.Spills spills = shardInput.thresholds().spills();
     long segmentBytes = shardInput.thresholds().compaction().segmentBytes();
     DeferredWrites deferredWrites = new DeferredWrites(context, store, spills.deferredWriteBytes());
@@ -162,6 +163,8 @@ record StageTask(
           reader.bytesRead(),
           cpu,
           wall,
+          store.reading().nanos(),
+          store.writing().nanos(),
           requests.end());
     }
   }
@@ -274,8 +277,10 @@ record StageTask(
       long bytesRead,
       long cpuNanos,
       long wallNanos,
+      long readNanos,
+      long writeNanos,
       RequestMeter.Span requests)
-      implements Serializable, Workflow.Sender {
+      implements Serializable, Workflow.Sender, AttemptLog.Measured {
 
     @Override
     public Object summaryOfSent() {

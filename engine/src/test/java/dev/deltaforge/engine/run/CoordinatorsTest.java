@@ -186,6 +186,8 @@ class CoordinatorsTest {
         0,
         0,
         0,
+        0,
+        0,
         null);
   }
 }

@@ -1,14 +1,19 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.engine.task.AttemptLog;
 import dev.deltaforge.engine.task.WorkflowStatus;
 import dev.deltaforge.protocol.Machines;
+import dev.deltaforge.spark.worker.Outcome;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.apache.spark.executor.TaskMetrics;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerJobEnd;
 import org.apache.spark.scheduler.SparkListenerJobStart;
@@ -35,6 +40,10 @@ final class AttemptTracker extends SparkListener {
   private final Map<Integer, Launched> stages = new HashMap<>();
 
   private final Map<Integer, Launched> byRdd = new HashMap<>();
+
+  /** Stays empty unless the {@link AttemptLog} is on. */
+  private final List<SparkListenerTaskEnd> unlogged = new ArrayList<>();
+
   private long repeats;
   private int jobsEnded;
   private long regular;
@@ -82,6 +91,42 @@ final class AttemptTracker extends SparkListener {
   public synchronized void onTaskEnd(SparkListenerTaskEnd task) {
     TaskInfo attempt = task.taskInfo();
     stragglers.ended(task.stageId(), attempt.taskId(), attempt.successful(), attempt.finishTime());
+    if (AttemptLog.isOn() && stages.containsKey(task.stageId())) {
+      unlogged.add(task);
+    }
+  }
+
+  /** Adds the attempts that have ended since the last call, given a stage's outcomes. */
+  synchronized void addTo(AttemptLog log, List<? extends Outcome<?>> outcomes) {
+    Map<Long, Outcome.Done<?>> byAttempt = new HashMap<>();
+    for (Outcome<?> outcome : outcomes) {
+      if (outcome instanceof Outcome.Done<?> done) {
+        byAttempt.put(done.attempt(), done);
+      }
+    }
+    for (SparkListenerTaskEnd task : unlogged) {
+      TaskInfo attempt = task.taskInfo();
+      Outcome.Done<?> done = attempt.successful() ? byAttempt.get(attempt.taskId()) : null;
+      log.add(
+          attempt.partitionId(),
+          attempt.host(),
+          attempt.launchTime(),
+          attempt.finishTime(),
+          done == null ? null : completed(done.times(), task.taskMetrics()),
+          done == null ? null : done.result());
+    }
+    unlogged.clear();
+  }
+
+  /** Spark writes a task's output after the task's own clock has stopped. */
+  private static AttemptLog.Times completed(AttemptLog.Times own, TaskMetrics metrics) {
+    long runNanos = TimeUnit.MILLISECONDS.toNanos(metrics.executorRunTime());
+    return new AttemptLog.Times(
+        TimeUnit.MILLISECONDS.toNanos(metrics.executorDeserializeTime()),
+        own.inboxNanos(),
+        own.workNanos(),
+        Math.max(0, runNanos - own.inboxNanos() - own.workNanos()),
+        own.inboxBytes());
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.deltaforge.spark.runner;
 
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.task.AttemptLog;
 import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
@@ -144,6 +145,7 @@ final class SparkWorkflow implements Workflow {
 
   private <R extends Serializable> List<R> runNow(Stage<R> stage) {
     CollectionAccumulator<Checksummed<Outcome<R>>> outcomes = new CollectionAccumulator<>();
+    AttemptLog log = new AttemptLog("spark", stage);
     ShuffleStage output;
     SparkJob running;
     try {
@@ -177,6 +179,11 @@ final class SparkWorkflow implements Workflow {
     finished.add(outcomes);
 
     Map<Integer, Outcome.Done<R>> firsts = firstsOf(outcomes);
+    if (AttemptLog.isOn()) {
+      attempts.catchUp(jobs);
+      attempts.addTo(log, outcomes.value().stream().map(Checksummed::get).toList());
+      log.write();
+    }
     if (firsts.size() != stage.tasks().size()) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,

@@ -2,6 +2,7 @@ package dev.deltaforge.spark.worker;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.task.AttemptLog;
 import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Spool;
@@ -55,6 +56,7 @@ public record StageFunction<R extends Serializable>(
   @Override
   public Iterator<Tuple2<Integer, byte[]>> run(
       Task<R> task, Iterator<byte[]> bundles, TaskContext spark) {
+    long started = System.nanoTime();
     ExecutorResources resources = ExecutorResources.current();
     Spool sent = resources.spool();
     spark.addTaskCompletionListener((TaskCompletionListener) ended -> sent.close());
@@ -64,6 +66,7 @@ public record StageFunction<R extends Serializable>(
       inject(FaultInjection.Moment.BEFORE_WORK, spark);
       bundles.forEachRemaining(
           bundle -> Bundles.unpack(bundle, block -> inbox.add(received.add(block))));
+      long inboxNanos = System.nanoTime() - started;
       record Ran<T>(T result, BundleWriter writer) {}
       Supplier<Ran<R>> attempt =
           () -> {
@@ -78,6 +81,7 @@ public record StageFunction<R extends Serializable>(
       BundleWriter writer = ran.writer();
       R result = ran.result();
       inject(FaultInjection.Moment.AFTER_WORK, spark);
+      long workNanos = System.nanoTime() - started - inboxNanos;
       List<Traffic> destinations = writer.finish();
       BitSet twoHops = twoHops(task.shard(), destinations, resources.driver());
       outcomes.add(
@@ -87,7 +91,10 @@ public record StageFunction<R extends Serializable>(
                   result,
                   writer.blocks(),
                   writer.counts(),
-                  new Sent(destinations, twoHops))));
+                  new Sent(destinations, twoHops),
+                  spark.taskAttemptId(),
+                  new AttemptLog.Times(
+                      0, inboxNanos, workNanos, 0, AttemptLog.Times.bytesOf(inbox)))));
       return writer.bundles(twoHops);
     } catch (DeltaForgeException e) {
       // To kill an attempt, Spark interrupts it, and what it throws then means nothing.

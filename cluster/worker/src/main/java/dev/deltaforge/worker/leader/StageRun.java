@@ -1,5 +1,6 @@
 package dev.deltaforge.worker.leader;
 
+import dev.deltaforge.engine.task.AttemptLog;
 import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.NoExecutorException;
 import dev.deltaforge.engine.task.Stage;
@@ -36,7 +37,9 @@ import org.slf4j.LoggerFactory;
  */
 final class StageRun<R extends Serializable> {
   private static final Logger LOG = LoggerFactory.getLogger(StageRun.class);
-  private static final int MOST_FAILURES = 3;
+
+  /** As on Spark. With three, 1% of failures would end one run in 250 that has 4,000 tasks. */
+  private static final int MOST_FAILURES = 10;
 
   /** If so many workers fall silent over one task, the task is the likely cause. */
   private static final int MOST_AT_ONCE = 3;
@@ -74,6 +77,7 @@ final class StageRun<R extends Serializable> {
 
   private final WorkerWorkflow workflow;
   private final Stage<R> stage;
+  private final AttemptLog log;
   private final Map<Integer, Pending> pending = new LinkedHashMap<>();
   private final Map<Integer, Try> tries = new HashMap<>();
   private final Map<Integer, WorkerWorkflow.Winner> winnersByShard = new HashMap<>();
@@ -92,6 +96,7 @@ final class StageRun<R extends Serializable> {
   StageRun(WorkerWorkflow workflow, Stage<R> stage) {
     this.workflow = workflow;
     this.stage = stage;
+    log = new AttemptLog("workers", stage);
     stage.tasks().forEach(task -> pending.put(task.shard(), new Pending(task)));
   }
 
@@ -114,6 +119,7 @@ final class StageRun<R extends Serializable> {
 
   @SuppressWarnings("unchecked") // An attempt reports its own task's result.
   List<R> results() {
+    log.write();
     if (failure instanceof Error error) {
       throw error;
     } else if (failure != null) {
@@ -334,6 +340,7 @@ final class StageRun<R extends Serializable> {
 
   private void win(Try attempt, Messages.Done done) {
     int shard = attempt.task.shard();
+    attempt.done = done;
     end(attempt, /* succeeded= */ true);
     Pending task = pending.get(shard);
     for (Try loser : List.copyOf(task.tries)) {
@@ -371,6 +378,7 @@ final class StageRun<R extends Serializable> {
   }
 
   private void forget(Try attempt) {
+    attempt.addTo(log);
     tries.remove(attempt.number);
     pending.get(attempt.task.shard()).tries.remove(attempt);
   }

@@ -1,9 +1,12 @@
 package dev.deltaforge.worker.leader;
 
+import dev.deltaforge.engine.task.AttemptLog;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.worker.task.MapAttempts;
+import dev.deltaforge.worker.task.Messages;
 import dev.deltaforge.worker.task.Routes;
+import java.util.concurrent.TimeUnit;
 
 /** The leader's record of an attempt that has not reported its end. For the workflow's thread. */
 final class Try {
@@ -24,6 +27,9 @@ final class Try {
   Repair repair;
 
   long repairFromNanos = startNanos;
+
+  /** Null, unless it has finished. */
+  Messages.Done done;
 
   Try(
       int number,
@@ -46,6 +52,18 @@ final class Try {
   /** Has its worker count as late if it takes longer in all. */
   void expectWithin(WorkerWorkflow workflow, long nanos) {
     worker.standing().expect(workflow.id, number, startNanos + nanos);
+  }
+
+  /** Notes that it has ended now. */
+  void addTo(AttemptLog log) {
+    long now = System.currentTimeMillis();
+    log.add(
+        task.shard(),
+        worker.address().host(),
+        now - TimeUnit.NANOSECONDS.toMillis(ageNanos()),
+        now,
+        done == null ? null : done.times(),
+        done == null ? null : done.result());
   }
 
   long ageNanos() {

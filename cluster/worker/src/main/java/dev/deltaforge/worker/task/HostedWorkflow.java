@@ -3,6 +3,7 @@ package dev.deltaforge.worker.task;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.local.LaneContext;
 import dev.deltaforge.engine.local.TaskHost;
+import dev.deltaforge.engine.task.AttemptLog;
 import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.watch.TaskSupervisor;
@@ -67,6 +68,7 @@ final class HostedWorkflow {
   private final class Attempt extends LaneContext {
     private final int stage;
     private final Messages.Order order;
+    private final long orderedNanos = System.nanoTime();
     private volatile boolean isStopped;
     private volatile CallPermit permit;
     private List<ShuffleBlock> inbox;
@@ -80,9 +82,11 @@ final class HostedWorkflow {
 
     void run() {
       try {
+        long started = System.nanoTime();
         storage.follow(work.route());
         exchange.prepare(order.routes());
         inbox = awaitInbox();
+        long received = System.nanoTime();
         if (order.needsPermit()) {
           CallPermit asked =
               new CallPermit(() -> leader.ask(new Messages.Renew(id, order.attempt())));
@@ -100,10 +104,19 @@ final class HostedWorkflow {
                 this::runAfresh);
         inject(FaultInjection.Moment.AFTER_WORK);
         checkWanted();
+        long worked = System.nanoTime();
         blocks.keep(output);
         exchange.push(id, output.pieces(), order.routes());
+        var times =
+            new AttemptLog.Times(
+                started - orderedNanos,
+                received - started,
+                worked - received,
+                System.nanoTime() - worked,
+                AttemptLog.Times.bytesOf(inbox));
         leader.send(
-            new Messages.Done(id, order.attempt(), result, output.count(), output.reached()));
+            new Messages.Done(
+                id, order.attempt(), result, output.count(), output.reached(), times));
         running.remove(order.attempt());
       } catch (Throwable e) {
         fail(e);
@@ -119,11 +132,8 @@ final class HostedWorkflow {
       return order.task().run(this);
     }
 
-    /** Spares retries, since a task has only three. */
     private void inject(FaultInjection.Moment moment) {
-      if (!order.isRetry()) {
-        work.faults().inject(moment, id + order.attempt(), /* isFirst= */ true, this::checkWanted);
-      }
+      work.faults().inject(moment, id + order.attempt(), !order.isRetry(), this::checkWanted);
     }
 
     private void giveUp(RuntimeException reason) {

@@ -1,6 +1,7 @@
 package dev.deltaforge.worker.task;
 
 import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.task.AttemptLog;
 import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.worker.link.Address;
@@ -105,7 +106,12 @@ public final class Messages {
 
   /** The attempt has sent so many blocks, to these shards of each stage. */
   public record Done(
-      long channel, int attempt, Serializable result, int blocks, Map<Integer, BitSet> reached)
+      long channel,
+      int attempt,
+      Serializable result,
+      int blocks,
+      Map<Integer, BitSet> reached,
+      AttemptLog.Times times)
       implements Report {}
 
   public record Failed(long channel, int attempt, Throwable failure) implements Report {}

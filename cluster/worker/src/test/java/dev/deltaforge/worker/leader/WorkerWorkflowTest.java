@@ -190,6 +190,33 @@ class WorkerWorkflowTest {
   }
 
   @Test
+  void injectedFailuresStrikeRetriesToo() {
+    var failing = new FaultInjection(1, 0);
+    var work = new Messages.Work(WORK.job(), true, false, WORK.recordBudget(), failing, "");
+
+    try (Workflow workflow = open(work)) {
+      assertThatThrownBy(() -> run(workflow, 0, 0)).hasMessageContaining("on purpose");
+    }
+  }
+
+  @Test
+  void aTaskMayFailNineTimes() {
+    AtomicInteger failuresLeft = new AtomicInteger(9);
+    during =
+        (task, context) -> {
+          if (task.shard() == 0 && failuresLeft.getAndDecrement() > 0) {
+            throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The store is busy.");
+          }
+        };
+
+    try (Workflow workflow = open()) {
+      run(workflow, 1, run(workflow, 0, 0));
+    }
+
+    assertThat(failuresLeft).hasNegativeValue();
+  }
+
+  @Test
   void blocksThatDieWithAPairStartTheRunAgain() {
     try (Workflow workflow = open()) {
       long sent = run(workflow, 0, 0);
@@ -434,10 +461,14 @@ class WorkerWorkflowTest {
   }
 
   private Workflow open() {
+    return open(WORK);
+  }
+
+  private Workflow open(Messages.Work work) {
     awaitWorkers();
     Pairs pairs = new Pairs(members.stream().map(Member::address).toList());
     return new WorkerWorkflow(
-        pool.crewOf(pairs, () -> members, shards, 8), WORK, shards, shards, pool.deaths());
+        pool.crewOf(pairs, () -> members, shards, 8), work, shards, shards, pool.deaths());
   }
 
   /**
