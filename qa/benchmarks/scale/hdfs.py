@@ -7,7 +7,7 @@ import time
 # The operator's settings are a server's, whose deadlines are too short for machines that all write at once.
 LONG_TIMEOUTS = {"ipc.client.rpc-timeout.ms": 60_000, "dfs.client.socket-timeout": 10_000}
 TRIES = 5
-STRAGGLER_S = 30
+STRAGGLER_S = 60
 
 
 class Hdfs:

@@ -8,7 +8,8 @@ import os
 import shutil
 import sys
 import time
-from collections import Counter
+from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 PERIOD_S = 2
@@ -21,7 +22,7 @@ ROLES = {
 }
 
 
-def processes():
+def processes() -> Iterator[tuple[str, str, float, int]]:
     """Yields the role, id, core-seconds and resident megabytes of each of the cluster's processes."""
     for folder in Path("/proc").glob("[0-9]*"):
         try:
@@ -38,15 +39,16 @@ def processes():
             pass  # The process has just ended.
 
 
-def busy_core_s():
+def busy_core_s() -> float:
     user, nice, system, _, _, irq, soft_irq = map(int, Path("/proc/stat").read_text().split()[1:8])
     return (user + nice + system + irq + soft_irq) / os.sysconf("SC_CLK_TCK")
 
 
-def main():
-    spent = {}
+def main() -> None:
+    spent: dict[tuple[str, str], float] = {}
     while True:
-        cpu, memory = Counter(), Counter()
+        cpu: dict[str, float] = defaultdict(float)
+        memory: dict[str, int] = defaultdict(int)
         for role, pid, seconds, megabytes in processes():
             spent[role, pid] = seconds
             memory[role] += megabytes

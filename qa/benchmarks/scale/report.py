@@ -2,20 +2,11 @@
 """Sums up what sequence.py, meter.py and read.py printed on all machines, as tables with a line for each load."""
 
 import argparse
-import gzip
-import json
 from bisect import bisect, bisect_left
 from collections import Counter, defaultdict
 from pathlib import Path
 
-
-def lines(file):
-    text = (gzip.decompress(file.read_bytes()) if file.suffix == ".gz" else file.read_bytes()).decode()
-    return [json.loads(line) for line in text.splitlines() if line.endswith("}")]
-
-
-def percentile(values, share):
-    return sorted(values)[min(len(values) - 1, int(len(values) * share))]
+from tables import lines, percentile, print_heads, print_row
 
 
 def within(samples, start, end):
@@ -97,20 +88,10 @@ def print_stages(run):
         print_row(stage["name"][:40], *(round(stage[figure], 2) for figure in figures))
 
 
-def print_row(*cells):
-    print("|", " | ".join(map(str, cells)), "|")
-
-
-def print_heads(*heads):
-    print()
-    print_row(*heads)
-    print_row(*["---"] * len(heads))
-
-
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path,
-                        help="has a folder for each machine, with sequence*.jsonl, meter.jsonl and any read*.jsonl, gzipped or not")
+                        help="has a folder for each machine, with sequence*.jsonl, meter.jsonl and any read*.jsonl, packed or not")
     parser.add_argument("--after", type=float, default=8, help="seconds of compaction to count after each load")
     parser.add_argument("--span", nargs=2, type=float, action="append", default=[], metavar=("START", "END"),
                         help="also give the cost between two Unix times, such as those of the rerun")

@@ -5,8 +5,10 @@ Start it with the same options on one control machine, and with --shard on each 
 that. Nothing passes between them: the loads follow a timetable, which begins when the build is published. So a lost
 machine costs only its share of each load, and a load that is late runs into the next.
 
-A tick or a day is a burst of uploads, one for each file. A bigger load is one batch: the workers put its files
-in the store's inbox, and the control machine submits them.
+With --settle, a load starts sooner if the one before is published, so the periods are only limits.
+
+A tick or a day is a burst of uploads, one for each file. So is `giant`, which deletes the largest site. Any other
+load is one batch: the workers put its files in the store's inbox, and the control machine submits them.
 
 The steps, in order:
   generate  on the workers: write the loads, so that nothing is measured beside the generator. See --ahead
@@ -29,7 +31,7 @@ import socket
 import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from concurrent.futures import ThreadPoolExecutor, as_completed, wait
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
@@ -40,10 +42,14 @@ from hdfs import Hdfs
 from meter import processes
 from servers import Servers
 
-UPLOADED = ("tick", "noisy", "realistic", "day")
+UPLOADED = ("tick", "noisy", "realistic", "day", "giant")
+# The generator knows no giant, so it gets a load that changes nothing in its place.
+NO_CHANGE = "day:0"
 TIMEOUT_S = 12
 VERIFY_TIMEOUT_S = 3600
 SAMPLED_PAGES = 5000
+# So long before a load, when nobody can have begun it, all machines see the same count of batches.
+LAST_LOOK_S = 2
 # A load counts as complete once this share of it has arrived, and then nothing more comes.
 QUORUM = 0.9
 VICTIMS = {"worker": ("launcher", "worker", "executor", "ingest", "datanode"), "leader": ("server",),
@@ -58,6 +64,7 @@ class Load:
     number: int
     kind: str
     due_s: float
+    allowed_s: float
 
     @property
     def name(self):
@@ -79,26 +86,69 @@ def plan(args):
     allowed = {0: args.pause, **dict(args.allow)}
     loads, due_s = [], 0
     for number in range(args.first, len(kinds)):
-        loads.append(Load(number, kinds[number], due_s))
-        due_s += allowed.get(number, args.period)
+        loads.append(Load(number, kinds[number], due_s, allowed.get(number, args.period)))
+        due_s += loads[-1].allowed_s
     return loads
 
 
 def timetable_start(args, servers):
     if args.start:
         return args.start
-    build = servers.ask("GET", f"/v1/versions/{await_published(servers, 1)}")
-    return datetime.fromisoformat(build["published"][:19] + "+00:00").timestamp()
+    return published_at(servers, await_published(servers, 1))
+
+
+def published_at(servers, version):
+    published = servers.ask("GET", f"/v1/versions/{version}")["published"]
+    return datetime.fromisoformat(published[:19] + "+00:00").timestamp()
+
+
+def batches_of(args, load):
+    return args.shards * args.files if load.is_uploaded else 1
+
+
+def sleep_until(moment):
+    time.sleep(max(0, moment - time.time()))
+
+
+def await_settled(args, enough, deadline):
+    """Returns the count of batches, --settle seconds after all are published and they are enough, or at the deadline."""
+    time.sleep(1 + 2 * random.random())  # The load's senders hear of its version first.
+    servers = connect()
+    status = servers.ask("GET", "/v1/status")
+    while time.time() < deadline:
+        if (accepted := status["accepted"]) < enough or status["input_version"] < accepted:
+            status = servers.ask("GET", f"/v1/status?after={status['version']}")
+            continue
+        due = published_at(servers, status["version"]) + args.settle
+        sleep_until(due - LAST_LOOK_S - random.random())
+        status = servers.ask("GET", "/v1/status")
+        if status["accepted"] == accepted:
+            sleep_until(due)
+            break
+    return status["accepted"]
+
+
+def in_turn(args, loads):
+    """Yields each load once the one before has settled, or has used up its time."""
+    accepted = connect().ask("GET", "/v1/status")["accepted"] if args.first else 0
+    sleep_until(args.start or 0)
+    for load in loads:
+        deadline = time.time() + (load.allowed_s if load.number else VERIFY_TIMEOUT_S)
+        yield load
+        accepted = await_settled(args, accepted + QUORUM * batches_of(args, load), deadline)
 
 
 def on_time(args, loads, early_s=0):
     """Yields each load when it is due. The build is due once the servers answer."""
     start = None
     connect().ask("GET", "/v1/status")
+    if args.settle:
+        yield from in_turn(args, loads)
+        return
     for load in loads:
         if load.number > 0:
             start = start or timetable_start(args, connect())
-            time.sleep(max(0, start + load.due_s - early_s - time.time()))
+            sleep_until(start + load.due_s - early_s)
         yield load
 
 
@@ -123,21 +173,30 @@ def write_files(args, compression, loads, *options):
     profile = ["--profile", args.profile] if args.profile else []
     command = [args.home / "deltaforge", "generate", "--pages", str(args.pages), "--seed", args.seed, *profile,
                "--shard", f"{args.shard}/{args.shards}", "--files", str(args.files), "--compression", compression,
-               "--out", args.work, "--loads", loads, "--json", *options]
+               "--out", args.work, "--loads", loads.replace("giant", NO_CHANGE), "--json", *options]
     done = subprocess.run(command, check=True, stdout=subprocess.PIPE,
                           env={**os.environ, "DELTAFORGE_JAVA_OPTS": "-Xmx200m -XX:+UseSerialGC"})
     return json.loads(done.stdout)["batches"]
+
+
+def run_tool(args, tool, *words):
+    classes = f"{args.home}/bench-classes:{args.home}/lib/core/*:{args.home}/lib/jobs/*"
+    subprocess.run(["java", "-Xmx400m", "-XX:+UseSerialGC", "-cp", classes, f"dev.deltaforge.{tool}", *map(str, words)],
+                   check=True)
 
 
 def write_loads(args, first, last):
     loads = ",".join(kinds_of(args)[1:max(1, last) + 1])
     for batch in write_files(args, "zst", loads, "--from", str(first)):
         folder = Path(batch["folder"])
-        if args.warc and args.warc[0] <= int(folder.name.partition("-")[0]) <= args.warc[1]:
-            classes = f"{args.home}/bench-classes:{args.home}/lib/core/*:{args.home}/lib/jobs/*"
-            subprocess.run(["java", "-Xmx400m", "-XX:+UseSerialGC", "-cp", classes,
-                            "dev.deltaforge.benchmarks.harness.ToWarc", folder], check=True)
-        emit(load=folder.name, bytes=batch["bytes"])
+        number = int(folder.name.partition("-")[0])
+        if kinds_of(args)[number] == "giant":
+            shutil.rmtree(folder)
+            folder = folder.with_name(f"{number:03}-giant")
+            run_tool(args, "corpus.GiantDeletes", args.pages, args.seed, f"{args.shard}/{args.shards}", args.files, folder)
+        elif args.warc and args.warc[0] <= number <= args.warc[1]:
+            run_tool(args, "benchmarks.harness.ToWarc", folder)
+        emit(load=folder.name, bytes=batch["bytes"], packed=sum(file.stat().st_size for file in folder.iterdir()))
 
 
 def generate(args, loads):
@@ -179,10 +238,12 @@ def crawl(args, loads):
                     for done in as_completed([pool.submit(upload, args, load, client, file) for file in files]):
                         waits.append(waiters.submit(await_upload, client, done.result()))
                 shutil.rmtree(args.work / load.name)
+                if args.settle:
+                    wait(waits, load.allowed_s)
             else:
                 put(args, load.name, f"{STORE}/inbox/{load.name}")
-    for wait in waits:
-        wait.result()
+    for each in waits:
+        each.result()
 
 
 def record_versions():
@@ -212,7 +273,7 @@ def conduct(args, loads):
             version = await_published(servers, accepted)
             emit(load=load.name, begun=begun, acknowledged=acknowledged, seen=time.time(),
                  input_version=accepted, version=version)
-    time.sleep(args.period)
+    time.sleep(0 if args.settle else args.period)
     await_published(servers, servers.ask("GET", "/v1/status")["accepted"])
 
 
@@ -258,8 +319,7 @@ def keys(args, _):
 def strike_when_accepted(args, servers, load, action, victim):
     """Signals this machine's daemons once the load is accepted, and wakes frozen ones once it is published."""
     pids = [int(pid) for role, pid, _, _ in processes() if role in VICTIMS[victim]]
-    batches = args.shards * args.files if load.is_uploaded else 1
-    enough, accepted = servers.ask("GET", "/v1/status")["accepted"] + QUORUM * batches, 0
+    enough, accepted = servers.ask("GET", "/v1/status")["accepted"] + QUORUM * batches_of(args, load), 0
     while (status := servers.ask("GET", "/v1/status"))["accepted"] > accepted or accepted < enough:
         accepted = status["accepted"]
         time.sleep(0.2)
@@ -318,7 +378,7 @@ def main():
     parser.add_argument("--pages", type=int, required=True)
     parser.add_argument("--seed", default="7")
     parser.add_argument("--profile", help="as for `deltaforge generate`")
-    parser.add_argument("--loads", required=True, help="as for `deltaforge generate`; the build is load 0")
+    parser.add_argument("--loads", required=True, help="as for `deltaforge generate`, or giant; the build is load 0")
     parser.add_argument("--first", type=int, default=0, help="the load to begin at, if those before were played")
     parser.add_argument("--shards", type=int, required=True, help="how many workers play a part")
     parser.add_argument("--shard", type=int, help="this worker's part, from 0")
@@ -330,6 +390,7 @@ def main():
     parser.add_argument("--start", type=float, help="with --first: the Unix time at which that load begins")
     parser.add_argument("--pause", type=float, default=10, help="seconds from the build's version to the next load")
     parser.add_argument("--period", type=float, default=25, help="seconds from the start of a load to the next")
+    parser.add_argument("--settle", type=float, help="seconds from a load's last version to the next load, 8 or more")
     parser.add_argument("--allow", type=allowance, nargs="+", default=[], metavar="LOAD:SECONDS",
                         help="another period for that load")
     parser.add_argument("--faults", type=fault, nargs="+", default=[], metavar="LOAD:kill|freeze:worker|leader|standby",
@@ -344,6 +405,10 @@ def main():
     args = parser.parse_args()
     if args.first and not args.start:
         parser.error("--first needs --start")
+    if args.settle and args.faults:
+        parser.error("--faults needs a timetable, which --settle gives up")
+    if args.rerun and "giant" in args.loads:
+        parser.error("--rerun cannot leave out the giant")
     steps[args.step](args, plan(args))
 
 
