@@ -8,7 +8,7 @@
 | --- | --- |
 | Calcite's decorrelator and rules, then translate its tree | A prototype did so, and ran TPC-H. But it turns EXISTS into joins with aggregates, where we have semi joins |
 | Its newer `TopDownGeneralDecorrelator` | Read, not run. Of two equalities on one outer column it keeps only the last, and it assumes that an empty aggregate may vanish under a HAVING |
-| **Calcite only parses, finds names and gives types** | Its simplifier, and its folding of casts, are off. We plan from its raw tree |
+| **Calcite only parses, finds names and gives types** | Its simplifier, and its folding of casts, are off. We plan from its raw tree. Later we took over [parsing and names](sql-parser.md) too |
 
 Planning is short because a column is an object, not a position. Moving a condition then renumbers nothing, and a correlated column is just one that the subquery does not make.
 There are five steps: filter, union, join on equalities, aggregate and ranking. A correlation that is not a plain equality is computed for each distinct outer value, as in Neumann and Kemper's "Unnesting Arbitrary Queries". Outer joins with other conditions, NOT IN and ALL reduce to that.

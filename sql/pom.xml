@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>org.apache.calcite</groupId>
-      <artifactId>calcite-babel</artifactId>
+      <artifactId>calcite-core</artifactId>
       <version>1.42.0</version>
       <!-- Calcite runs no query here, and connects to nothing. -->
       <exclusions>
@@ -78,6 +78,18 @@
           <groupId>org.duckdb</groupId>
           <artifactId>duckdb_jdbc</artifactId>
           <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.postgresql</groupId>
+          <artifactId>postgresql</artifactId>
+          <version>42.7.15</version>
+          <scope>test</scope>
+          <exclusions>
+            <exclusion>
+              <groupId>*</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+          </exclusions>
         </dependency>
         <!-- Only for SQLite's test files, which it holds. -->
         <dependency>

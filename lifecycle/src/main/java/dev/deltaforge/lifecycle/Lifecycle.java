@@ -17,6 +17,7 @@ import dev.deltaforge.lifecycle.check.Checks;
 import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.lifecycle.deploy.BundleSweep;
+import dev.deltaforge.lifecycle.deploy.EarlierSqlJobs;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.deploy.UndeclaredInputs;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
@@ -70,6 +71,7 @@ public final class Lifecycle implements Phases {
   @Override
   public RunPhase inEachAttempt() {
     return RunPhase.NONE
+        .then(EarlierSqlJobs::isSql, EarlierSqlJobs::around)
         .then(start -> start.has(Batch.Kind.ROLLBACK), RollbackPhase::around)
         .then(Lifecycle::involvesAnswers, SavedAnswers::around)
         .then(

@@ -36,7 +36,7 @@ final class Aggregates {
     boolean distinct = call.isDistinct();
     return switch (function) {
       case "COUNT" -> Exprs.coalesce(add(Fold.COUNT, value, distinct), Exprs.of(0));
-      case "MIN", "BOOL_AND", "EVERY" -> add(Fold.MIN, value, false);
+      case "MIN", "BOOL_AND" -> add(Fold.MIN, value, false);
       case "MAX", "BOOL_OR" -> add(Fold.MAX, value, false);
       case "SUM" -> Exprs.cast(add(Fold.SUM, exact(value), distinct), Type.of(call.getType()));
       case "AVG" -> {
@@ -63,12 +63,13 @@ final class Aggregates {
   }
 
   /** Gives each outer row the aggregates of the rows that a subquery has for it. */
-  Plan attach(Plan outer, Plan subquery) {
+  Plan attach(Plan outer, Plan subquery, List<Expr> guards) {
     List<Expr> folded = columns.keySet().stream().map(Measure::value).toList();
     if (!Collections.disjoint(Expr.columnsOf(folded), outer.columns())) {
-      return Planner.correlate(Kind.LEFT, outer, groupBy(new Relation(subquery, List.of())).plan());
+      return Planner.correlate(
+          Kind.LEFT, outer, groupBy(new Relation(subquery, List.of())).plan(), guards);
     }
-    Correlation.Side rows = Correlation.remove(outer, subquery);
+    Correlation.Side rows = Correlation.remove(outer, subquery, guards);
     Relation groups = groupBy(new Relation(rows.plan(), Exprs.sides(rows.keys(), 1)));
     List<Expr> keys = new ArrayList<>();
     for (Expr key : rows.keys()) {

@@ -1,7 +1,8 @@
 package dev.deltaforge.sql;
 
+import dev.deltaforge.sql.Binder.Output;
 import java.util.List;
-import org.apache.calcite.avatica.util.Casing;
+import java.util.Map;
 import org.apache.calcite.config.CalciteConnectionConfig;
 import org.apache.calcite.config.CalciteConnectionProperty;
 import org.apache.calcite.jdbc.CalciteSchema;
@@ -9,29 +10,29 @@ import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.schema.impl.AbstractTable;
-import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.parser.SqlParseException;
-import org.apache.calcite.sql.parser.SqlParser;
-import org.apache.calcite.sql.parser.babel.SqlBabelParserImpl;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
+import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.apache.calcite.sql2rel.SqlToRelConverter;
 
 /** The tables and views so far, against which Calcite checks a query. Names ignore case. */
 final class Catalog {
-  private static final SqlParser.Config PARSER =
-      SqlParser.config()
-          .withParserFactory(SqlBabelParserImpl.FACTORY)
-          .withUnquotedCasing(Casing.UNCHANGED)
-          .withCaseSensitive(false)
-          .withConformance(SqlConformanceEnum.LENIENT);
+  private static final SqlValidator.Config VALIDATOR =
+      SqlValidator.Config.DEFAULT
+          .withIdentifierExpansion(true)
+          .withConformance(SqlConformanceEnum.LENIENT)
+          .withTypeCoercionFactory(Dialect.Coercion::new);
 
   private static final SqlToRelConverter.Config CONVERTER =
       SqlToRelConverter.config()
@@ -47,19 +48,19 @@ final class Catalog {
 
   private final RexBuilder builder = Dialect.newBuilder();
   private final CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
+  private final Map<String, List<Output>> tables = Binder.byName(Map.of());
 
-  Catalog() {
-    for (Type type : Type.ofColumns()) {
-      type.names.forEach(name -> schema.add(name, types -> types.createSqlType(type.sql())));
-    }
-  }
+  /** Calcite's steps for a query, and its columns. */
+  record Query(RelNode rows, List<Output> columns, boolean hasGroupBy) {}
 
   boolean has(String table) {
-    return schema.getTable(table, /* caseSensitive= */ false) != null;
+    return tables.containsKey(table);
   }
 
   void add(String table, List<Field> fields) {
-
+    tables.put(
+        table,
+        fields.stream().map(it -> new Output(it.name(), true, it.width(), it.name())).toList());
     schema.add(
         table,
         new AbstractTable() {
@@ -80,29 +81,32 @@ final class Catalog {
   }
 
   /** Reads the rest of a statement as a query. */
-  RelRoot query(Statement statement) {
+  Query query(Statement statement) {
+    SqlNode written = new QueryParser(statement).query();
+    if (!statement.isAtEnd()) {
+      throw statement.unexpected("the end of the query");
+    }
+    Binder.Query query = Binder.bind(written, tables);
     var reader =
         new CalciteCatalogReader(
             schema,
             List.of(),
             builder.getTypeFactory(),
             CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false"));
-    var validator = new Validator(reader);
+    var validator =
+        SqlValidatorUtil.newValidator(
+            Dialect.OPERATORS, reader, builder.getTypeFactory(), VALIDATOR);
     try {
-      SqlNode query = SqlParser.create(statement.rest(), PARSER).parseQuery();
-      if (!query.isA(SqlKind.QUERY)) {
-        throw statement.unexpected("a query");
-      }
       var cluster = RelOptCluster.create(new HepPlanner(HepProgram.builder().build()), builder);
-      return new SqlToRelConverter(
-              null, validator, reader, cluster, Dialect::converterOf, CONVERTER)
-          .convertQuery(validator.validate(query), /* needsValidation= */ false, /* top= */ true);
-    } catch (SqlParseException e) {
-      String problem = e.getMessage().replaceFirst("(?s)( at line \\d+|\n).*", "");
-      int line = e.getPos() == null ? 0 : e.getPos().getLineNum();
-      throw Refusal.at(line, problem + ". If a name is a keyword, put it in double quotes");
+      RelRoot root =
+          new SqlToRelConverter(null, validator, reader, cluster, Dialect::converterOf, CONVERTER)
+              .convertQuery(
+                  validator.validate(query.node()), /* needsValidation= */ false, /* top= */ true);
+      SqlNode body = written instanceof SqlWith with ? with.body : written;
+      boolean hasGroupBy = body instanceof SqlSelect select && select.getGroup() != null;
+      return new Query(root.project(), query.columns(), hasGroupBy);
     } catch (CalciteContextException e) {
-      throw Refusal.at(e.getPosLine(), e.getCause().getMessage().replaceFirst("\\.$", ""));
+      throw Refusal.at(e.getPosLine(), e.getCause().getMessage().replaceAll("\\.$|#\\d+", ""));
     }
   }
 }

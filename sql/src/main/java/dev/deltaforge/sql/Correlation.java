@@ -42,11 +42,12 @@ final class Correlation {
     outerColumns = outer.columns();
   }
 
-  static Side remove(Plan outer, Plan subquery) {
-    return new Correlation(outer).remove(subquery);
+  /** Nothing is computed from an outer row for which a guard does not hold, since it may fail. */
+  static Side remove(Plan outer, Plan subquery, List<Expr> guards) {
+    return new Correlation(outer).remove(subquery, Exprs.all(Expr.Form.AND, guards));
   }
 
-  private Side remove(Plan subquery) {
+  private Side remove(Plan subquery, Expr guard) {
     Plan plain = subquery;
     List<Expr> keys = List.of();
     if (subquery instanceof Filter filter) {
@@ -54,14 +55,30 @@ final class Correlation {
       keys = Filters.takeKeys(rest, outerColumns, filter.columns());
       plain = Filters.above(filter.input(), rest);
     }
-    if (freeIn(plain).isEmpty()) {
-      return new Side(plain, keys);
+    // A join's keys cannot use the columns of a query that is yet further out.
+    boolean keysSuffice =
+        outerColumns.containsAll(guard.columns())
+            || Exprs.sides(keys, 0).stream().noneMatch(Exprs::mayFail);
+    if (freeIn(plain).isEmpty() && keysSuffice) {
+      return new Side(plain, keys.stream().map(it -> guarded(it, guard)).toList());
     }
     used = List.copyOf(freeIn(subquery));
-    domain = Aggregates.distinct(new Relation(outer, List.copyOf(used)));
+    domain =
+        Aggregates.distinct(
+            new Relation(
+                Filters.above(outer, guard.equals(Expr.TRUE) ? List.of() : List.of(guard)),
+                List.copyOf(used)));
     Bound rows = bind(subquery);
     return new Side(
         rows.plan, used.stream().map(it -> Exprs.same(it, rows.copies.get(it))).toList());
+  }
+
+  private static Expr guarded(Expr key, Expr guard) {
+    Expr own = key.operands().get(0);
+    return guard.equals(Expr.TRUE) || !Exprs.mayFail(own)
+        ? key
+        : Exprs.equalityLike(
+            key, Exprs.when(guard, own, Exprs.nullOf(own.type())), key.operands().get(1));
   }
 
   /** Returns the outer columns that a plan uses. It may also hold the outer query, as a domain. */

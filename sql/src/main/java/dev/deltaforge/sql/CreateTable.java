@@ -50,22 +50,48 @@ record CreateTable(List<Field> fields, List<Field> key) {
     Type type = Type.named(written);
     if (type == null) {
       throw Refusal.of("The column or constraint " + name + " " + written, name);
-    } else if (type == Type.DECIMAL) {
-      words.expect("(");
-      int precision = words.number();
-      int scale = words.accept(",") ? words.number() : 0;
-      if (precision < Math.max(1, scale) || precision > MOST_DIGITS) {
-        throw words.problem("A DECIMAL has 1 to 38 digits, and no more of them after the point");
-      }
-      words.expect(")");
-      return new Field(name, type, precision, scale, true);
     }
-    var unusedSecondWord =
-        Stream.of("PRECISION", "VARYING", "WITH TIME ZONE").anyMatch(words::accept);
+    Field field = sized(name, written, words);
     if (type == Type.VARCHAR && words.accept("(")) {
       var unusedLength = words.number();
       words.expect(")");
     }
-    return Field.of(name, type, true);
+    return field;
+  }
+
+  /** Reads the type after the AS of a CAST, or after two colons. */
+  static Field typeOfCast(Statement words) {
+    String written = words.name().toUpperCase(Locale.ROOT);
+    Type type = Type.named(written);
+    if (type == null) {
+      throw Refusal.of("The type " + written, written);
+    } else if ((type == Type.DECIMAL) != words.nextIs("\\(")) {
+      throw words.problem(
+          "In a cast, a DECIMAL needs its precision, and no other type may have one");
+    } else if (written.matches("CHAR|CHARACTER") && !words.nextIs("VARYING")) {
+      throw words.problem("A cast to CHAR keeps one character in other databases. Write TEXT");
+    }
+    return sized("", written, words);
+  }
+
+  /** Reads the rest of a type, but for a text's length. */
+  private static Field sized(String name, String written, Statement words) {
+    Type type = Type.named(written);
+    if (type == Type.DECIMAL) {
+      words.expect("(");
+      int precision = words.number();
+      int scale = words.accept(",") ? words.number() : 0;
+      int most = name.isEmpty() ? Dialect.ANY_SCALE - 1 : MOST_DIGITS;
+      if (precision < Math.max(1, scale) || precision > most) {
+        throw words.problem(
+            "A DECIMAL has 1 to %d digits, and no more of them after the point".formatted(most));
+      }
+      words.expect(")");
+      return new Field(name, type, precision, scale, true, Width.NUMERIC);
+    }
+    var unusedLaterWords =
+        Stream.of("PRECISION", "VARYING", "WITH TIME ZONE", "WITHOUT TIME ZONE")
+            .anyMatch(words::accept);
+    return Field.of(name, type, true).with(Width.named(written));
   }
 }

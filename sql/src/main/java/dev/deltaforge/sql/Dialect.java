@@ -4,6 +4,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rel.type.RelDataTypeSystemImpl;
@@ -11,8 +12,8 @@ import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlBasicFunction;
-import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCallBinding;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
@@ -23,19 +24,24 @@ import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.fun.SqlLibraryOperators;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.InferTypes;
 import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.ReturnTypes;
+import org.apache.calcite.sql.type.SqlReturnTypeInference;
 import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
 import org.apache.calcite.sql.type.SqlTypeFamily;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeTransforms;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.util.SqlOperatorTables;
+import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.implicit.TypeCoercionImpl;
 import org.apache.calcite.sql2rel.SqlRexContext;
 import org.apache.calcite.sql2rel.SqlRexConvertlet;
 import org.apache.calcite.sql2rel.StandardConvertletTable;
 
 /**
- * Where our SQL differs from Calcite's. Calcite finds names and types, but must compute and rewrite
+ * Where our SQL differs from Calcite's. Calcite finds the types, but must compute and rewrite
  * nothing, so that each function has its meaning in one place.
  */
 final class Dialect {
@@ -46,9 +52,31 @@ final class Dialect {
   static final SqlOperator WRITTEN_CAST =
       SqlBasicFunction.create("WRITTEN_CAST", ReturnTypes.ARG0, OperandTypes.ANY);
 
+  /** Seconds since 1970, with their fraction. */
+  static final SqlOperator EPOCH =
+      SqlBasicFunction.create(
+          "EPOCH",
+          ReturnTypes.cascade(
+              it ->
+                  it.getTypeFactory().createSqlType(SqlTypeName.DECIMAL, 2 * ANY_SCALE, ANY_SCALE),
+              SqlTypeTransforms.TO_NULLABLE),
+          OperandTypes.DATETIME);
+
+  /** A division that does not truncate. {@link Width} says which those are. */
+  static final SqlOperator QUOTIENT =
+      SqlBasicFunction.create("QUOTIENT", ReturnTypes.DOUBLE_NULLABLE, OperandTypes.NUMERIC_NUMERIC)
+          .withOperandTypeInference(InferTypes.FIRST_KNOWN);
+
+  /** Rounds the halves of a mean or quotient away from zero, before a cast to an integer. */
+  static final SqlOperator NEAREST =
+      SqlBasicFunction.create("NEAREST", ReturnTypes.ARG0, OperandTypes.ANY);
+
   static final SqlOperatorTable OPERATORS =
       SqlOperatorTables.chain(
           SqlOperatorTables.of(
+              EPOCH,
+              QUOTIENT,
+              NEAREST,
               SqlBasicFunction.create(
                   "DATE_TRUNC",
                   ReturnTypes.ARG1_NULLABLE,
@@ -57,18 +85,16 @@ final class Dialect {
                   "REGEXP_EXTRACT",
                   ReturnTypes.VARCHAR_NULLABLE,
                   OperandTypes.STRING_STRING.or(OperandTypes.STRING_STRING_INTEGER)),
-              SqlBasicFunction.create("NOW", ReturnTypes.TIMESTAMP, OperandTypes.NILADIC),
               SqlBasicFunction.create(
                   "ROUND",
                   ReturnTypes.cascade(Dialect::rounded, SqlTypeTransforms.TO_NULLABLE),
                   OperandTypes.NUMERIC.or(OperandTypes.NUMERIC_INTEGER)),
-              SqlLibraryOperators.INFIX_CAST,
               SqlLibraryOperators.BOOL_AND,
               SqlLibraryOperators.BOOL_OR,
               SqlLibraryOperators.CONCAT_FUNCTION_WITH_NULL,
-              SqlLibraryOperators.GREATEST_PG,
+              extreme("GREATEST"),
               SqlLibraryOperators.ILIKE,
-              SqlLibraryOperators.LEAST_PG,
+              extreme("LEAST"),
               SqlLibraryOperators.LENGTH,
               SqlLibraryOperators.LTRIM,
               SqlLibraryOperators.NOT_ILIKE,
@@ -105,12 +131,35 @@ final class Dialect {
     if (call.getKind() == SqlKind.CAST
         && call.operand(1) instanceof SqlDataTypeSpec type
         && type.getParserPosition().getLineNum() > 0) {
-      checkCast(call, type);
       return (context, cast) -> plain(context, cast, WRITTEN_CAST, 1);
     } else if (call.getOperator().getName().matches(KEPT)) {
       return (context, kept) -> plain(context, kept, kept.getOperator(), kept.operandCount());
     }
     return StandardConvertletTable.INSTANCE.get(call);
+  }
+
+  /** A quoted constant takes the type of the other values, and nulls are left out. */
+  private static SqlOperator extreme(String name) {
+    SqlReturnTypeInference common =
+        call -> {
+          List<RelDataType> all = call.collectOperandTypes();
+          List<RelDataType> typed =
+              IntStream.range(0, all.size())
+                  .filter(
+                      i ->
+                          !(SqlTypeUtil.isCharacter(all.get(i)) && call.isOperandLiteral(i, false)))
+                  .mapToObj(all::get)
+                  .toList();
+          RelDataType type = call.getTypeFactory().leastRestrictive(typed.isEmpty() ? all : typed);
+          if (type == null && typed.stream().allMatch(SqlTypeUtil::isDatetime)) {
+            type = call.getTypeFactory().createSqlType(SqlTypeName.TIMESTAMP, 9);
+          } else if (type == null) {
+            throw Refusal.ofFunction(name, " of " + all.stream().map(Type::of).toList());
+          }
+          return call.getTypeFactory()
+              .createTypeWithNullability(type, all.stream().allMatch(RelDataType::isNullable));
+        };
+    return SqlBasicFunction.create(name, common, OperandTypes.VARIADIC);
   }
 
   /** A decimal that is rounded to a fixed number of places is also shown with that many. */
@@ -126,17 +175,6 @@ final class Dialect {
     return call.getTypeFactory().createSqlType(SqlTypeName.DECIMAL, type.getPrecision(), scale);
   }
 
-  private static void checkCast(SqlCall call, SqlDataTypeSpec type) {
-    if (call.operandCount() > 2) {
-      throw Refusal.of("A CAST with a FORMAT", "FORMAT");
-    } else if (type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic
-        && basic.getTypeName().getSimple().equals("DECIMAL") != basic.getPrecision() >= 0) {
-      int line = call.getParserPosition().getLineNum();
-      throw Refusal.at(
-          line, "In a cast, a DECIMAL needs its precision, and no other type may have one");
-    }
-  }
-
   private static RexNode plain(SqlRexContext context, SqlCall call, SqlOperator as, int operands) {
     RexBuilder builder = context.getRexBuilder();
     List<RexNode> converted = new ArrayList<>();
@@ -148,7 +186,37 @@ final class Dialect {
     }
     RelDataType known = context.getValidator().getValidatedNodeTypeIfKnown(call);
     RelDataType type = known == null ? builder.deriveReturnType(as, converted) : known;
+    if (as.equals(WRITTEN_CAST)) {
+      // Calcite tells windows apart by their text, which lacks a function's type.
+      converted.add(builder.makeLiteral(type.toString()));
+    }
     return builder.makeCall(call.getParserPosition(), type, as, converted);
+  }
+
+  /** A text beside a number or time takes that type, and never the other way round. */
+  static final class Coercion extends TypeCoercionImpl {
+    Coercion(RelDataTypeFactory types, SqlValidator validator) {
+      super(types, validator);
+    }
+
+    @Override
+    public RelDataType getWiderTypeForTwo(RelDataType a, RelDataType b, boolean allowsText) {
+      if (a == null
+          || b == null
+          || SqlTypeUtil.isCharacter(a) == SqlTypeUtil.isCharacter(b)
+          || SqlTypeUtil.isNull(a)
+          || SqlTypeUtil.isNull(b)) {
+        return super.getWiderTypeForTwo(a, b, false);
+      }
+      return factory.createTypeWithNullability(
+          SqlTypeUtil.isCharacter(a) ? b : a, a.isNullable() || b.isNullable());
+    }
+
+    /** Calcite would take 2 for TRUE. */
+    @Override
+    protected boolean booleanEquality(SqlCallBinding call, RelDataType a, RelDataType b) {
+      return false;
+    }
   }
 
   /** All integers have 64 bits, all floating-point numbers too, and no text has a length. */

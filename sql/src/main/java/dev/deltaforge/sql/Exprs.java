@@ -4,6 +4,10 @@ import dev.deltaforge.sql.Expr.Call;
 import dev.deltaforge.sql.Expr.Form;
 import dev.deltaforge.sql.Expr.Literal;
 import dev.deltaforge.sql.Expr.Special;
+import dev.deltaforge.sql.runtime.Numbers;
+import dev.deltaforge.sql.runtime.Times;
+import java.time.DateTimeException;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.text.StringEscapeUtils;
@@ -104,8 +108,28 @@ final class Exprs {
     } else if (isNullLiteral(value)) {
       return nullOf(type);
     }
+    if (value instanceof Literal text && value.type() == Type.VARCHAR) {
+      checkText(
+          StringEscapeUtils.unescapeJava(text.java().substring(1, text.java().length() - 1)), type);
+    }
     String cast = "A cast from " + value.type() + " to " + type;
     return Functions.find("AS_" + type, List.of(value)).orElseThrow(() -> Refusal.of(cast, "CAST"));
+  }
+
+  /** Refuses a constant that the job could not read as this type. */
+  static void checkText(String text, Type type) {
+    try {
+      var unused =
+          switch (type) {
+            case BIGINT -> Long.parseLong(text.strip());
+            case DECIMAL, DOUBLE -> Numbers.parse(text);
+            case DATE -> LocalDate.parse(text.strip());
+            case TIMESTAMP -> Times.parse(text);
+            default -> text;
+          };
+    } catch (NumberFormatException | DateTimeException e) {
+      throw Refusal.near("'" + text + "'", "'%s' is no %s".formatted(text, type));
+    }
   }
 
   /** Returns the terms of a condition, with those taken out that all branches of an OR have. */

@@ -1,15 +1,19 @@
 package dev.deltaforge.sql;
 
 import dev.deltaforge.api.Job;
+import dev.deltaforge.lifecycle.deploy.SqlCompiler;
 import dev.deltaforge.sql.runtime.Values;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.util.Map;
+import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -24,6 +28,7 @@ final class JobJar {
     Path root = Files.createTempDirectory(jar.getParent(), "classes");
     try (var out = new ZipOutputStream(Files.newOutputStream(jar))) {
       Files.writeString(root.resolve("job.sql"), sql);
+      Files.createFile(root.resolve(SqlCompiler.MARK));
       Path folder = Files.createDirectory(root.resolve("generated"));
       for (var source : sources.entrySet()) {
         Files.writeString(folder.resolve(source.getKey() + ".java"), source.getValue());
@@ -46,6 +51,19 @@ final class JobJar {
     } finally {
       PathUtils.deleteDirectory(root);
     }
+  }
+
+  /** Returns the text of an entry, or an empty one if there is none. */
+  static String read(JarFile jar, String name) throws IOException {
+    ZipEntry entry = jar.getEntry(name);
+    try (InputStream in =
+        entry == null ? InputStream.nullInputStream() : jar.getInputStream(entry)) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
+  static String sourceIn(JarFile jar, String table) throws IOException {
+    return read(jar, "generated/" + Source.classOf(table) + ".java");
   }
 
   /** Only Java's limits should fail this, as with an IN list of thousands. */

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.type.RelDataType;
 
 /** The Java of a job: a module for each table and view, and a class that includes them. */
@@ -46,6 +47,7 @@ final class Modules {
       JavaField java = JavaField.of(field.shape(), source);
       if (java != null) {
         Field column = Field.of(field.name(), java.type(), java.nullable());
+        column = java.declared().contains("Integer") ? column.with(Width.INTEGER) : column;
         declared.add(column.slot().annotations() + java.declared() + " f" + fields.size());
         values.add(java.read("r.f" + fields.size() + "()"));
         fields.add(column);
@@ -53,9 +55,13 @@ final class Modules {
     }
     source.member("public record Given(%s) {}".formatted(String.join(", ", declared)));
     source.let("pipeline.include(JavaJob.class)");
-    String rows = source.let("pipeline.table(%s, Given.class)", Source.quote(name));
+    String rows = source.let(reading(name));
     finish(source, rows, fields, values, "");
     return fields;
+  }
+
+  static String reading(String javaTable) {
+    return "pipeline.table(%s, Given.class)".formatted(Source.quote(javaTable));
   }
 
   /** An input's record has its key first. */
@@ -78,6 +84,9 @@ final class Modules {
         String problem =
             Source.quote("\"%s\" does not fit DECIMAL(%s)".formatted(field.name(), size));
         checks.append("!Numbers.fits(%s, %s) ? Optional.of(%s) : ".formatted(value, size, problem));
+        // A kept record was checked against the size that its column had then.
+        String kept = "Numbers.kept(%s, %s, %s)".formatted(value, size, problem);
+        value = new Code(kept, Type.DECIMAL, value.nullable());
       } else if (value.type() == Type.DOUBLE && value.nullable()) {
         value = Code.of(value.java(), Type.DOUBLE).unless(value + " == null");
       }
@@ -90,21 +99,28 @@ final class Modules {
 
   /** Adds a view, and returns its columns. */
   List<Field> addView(
-      String name, List<String> names, Relation query, List<RelDataType> types, boolean publishes) {
+      String name, List<String> names, Relation query, Catalog.Query typed, boolean publishes) {
+    List<Width> widths = typed.columns().stream().map(Binder.Output::width).toList();
     var source = new Source(name);
     Data rows = Steps.write(query, source, tables);
     List<Code> values = new ArrayList<>();
     List<Field> fields = new ArrayList<>();
-    for (RelDataType declared : types) {
+    for (RelDataType declared : RelOptUtil.getFieldTypeList(typed.rows().getRowType())) {
       Type type = Type.of(declared);
       Expr value = Exprs.cast(query.values().get(values.size()), type);
       Code code = rows.row().value(type == Type.DECIMAL ? Scalars.padded(value, declared) : value);
       values.add(code);
       String column = names.get(fields.size());
       fields.add(
-          new Field(column, type, declared.getPrecision(), declared.getScale(), code.nullable()));
+          new Field(
+              column,
+              type,
+              declared.getPrecision(),
+              declared.getScale(),
+              code.nullable(),
+              widths.get(fields.size())));
     }
-    String key = namesOf(fields.subList(0, keySize(query)));
+    String key = namesOf(fields.subList(0, keySize(query, typed.hasGroupBy())));
     String output = "pipeline.output(%s, rows%s);".formatted(Source.quote(name), key);
     finish(source, rows.rows(), fields, values, publishes ? output : "");
     if (publishes) {
@@ -123,14 +139,27 @@ final class Modules {
   }
 
   /** A table's key is its leading columns that it is grouped by, or else its first. */
-  private static int keySize(Relation query) {
-    Plan plan = query.plan();
-    while (plan instanceof Plan.Filter || plan instanceof Plan.Window) {
-      plan = plan.inputs().get(0);
+  private static int keySize(Relation query, boolean hasGroupBy) {
+    return (int)
+        Math.max(
+            1,
+            query.values().stream().takeWhile(it -> isGroup(query.plan(), it, hasGroupBy)).count());
+  }
+
+  /**
+   * Follows a column down to its aggregate. Above a GROUP BY, projections and joins keep rows
+   * apart.
+   */
+  private static boolean isGroup(Plan plan, Expr value, boolean hasGroupBy) {
+    if (plan instanceof Plan.Aggregate groups) {
+      return groups.keys().containsKey(value);
+    } else if (plan instanceof Plan.Union union && hasGroupBy) {
+      Relation only = union.branches().get(0);
+      int index = union.made().indexOf(value);
+      return index >= 0 && isGroup(only.plan(), only.values().get(index), hasGroupBy);
     }
-    return plan instanceof Plan.Aggregate groups
-        ? (int) Math.max(1, query.values().stream().takeWhile(groups.keys()::containsKey).count())
-        : 1;
+    return (plan instanceof Plan.Unary || (plan instanceof Plan.Join && hasGroupBy))
+        && isGroup(plan.inputs().get(0), value, hasGroupBy);
   }
 
   /** Ends a module with a map to the rows that it hands on, and then with {@code last}. */

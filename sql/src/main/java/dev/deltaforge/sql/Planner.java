@@ -32,17 +32,6 @@ import org.apache.calcite.sql.SqlKind;
 
 /** Turns Calcite's unoptimized tree for one query into steps that the public API has. */
 final class Planner {
-  private static final Map<String, String> OTHER_STEPS =
-      Map.of(
-          "RepeatUnion",
-          "WITH RECURSIVE",
-          "Sample",
-          "TABLESAMPLE",
-          "Correlate",
-          "LATERAL",
-          "Values",
-          "A HAVING that compares with NULL");
-
   private final Map<CorrelationId, OuterRow> outerRows = new HashMap<>();
 
   /** The step that has a subquery, and the values of the row that it runs that for. */
@@ -82,7 +71,7 @@ final class Planner {
     } else if (node instanceof Join join) {
       return join(join);
     } else if (node instanceof Aggregate aggregate) {
-      return groups(aggregate, Scan.ONE_ROW);
+      return groups(aggregate, Scan.ONE_ROW, List.of());
     } else if (node instanceof SetOp set) {
       return set.getInputs().stream()
           .map(it -> cast(relation(it), types))
@@ -91,8 +80,8 @@ final class Planner {
     } else if (node instanceof Sort sort) {
       return limit(sort, relation(sort.getInput()));
     }
-    String name = node.getRelTypeName().replace("Logical", "");
-    throw Refusal.of(OTHER_STEPS.getOrDefault(name, name));
+    throw Refusal.of(
+        node instanceof Values ? "A HAVING that compares with NULL" : node.getRelTypeName());
   }
 
   /**
@@ -115,19 +104,24 @@ final class Planner {
   }
 
   /** Returns the outer rows with a query's one row, if it is an aggregate without groups. */
-  Relation attachTotal(RelNode node, Plan outer) {
+  Relation attachTotal(RelNode node, Plan outer, List<Expr> guards) {
     if (node instanceof Aggregate total && total.getGroupCount() == 0) {
-      return groups(total, outer);
+      return groups(total, outer, guards);
     } else if (node instanceof Project project && !project.containsOver()) {
-      Relation input = attachTotal(project.getInput(), outer);
-      return input == null ? null : scope(project, input).project(project);
+      Relation input = attachTotal(project.getInput(), outer, guards);
+      return input == null ? null : scope(project, input).guardedBy(guards).project(project);
     }
     return null;
   }
 
   /** Joins rows with those that a subquery has for each. */
   static Plan correlate(Kind kind, Plan outer, Plan subquery) {
-    Correlation.Side side = Correlation.remove(outer, subquery);
+    return correlate(kind, outer, subquery, List.of());
+  }
+
+  /** The same, where only the outer rows matter for which all the guards hold. */
+  static Plan correlate(Kind kind, Plan outer, Plan subquery, List<Expr> guards) {
+    Correlation.Side side = Correlation.remove(outer, subquery, guards);
     return Filters.match(kind, outer, side.plan(), side.keys());
   }
 
@@ -181,16 +175,13 @@ final class Planner {
   }
 
   /** Without a GROUP BY, each of the outer rows gets the result. */
-  private Relation groups(Aggregate node, Plan outer) {
-    if (node.getGroupSets().size() > 1) {
-      throw Refusal.of("ROLLUP, CUBE or GROUPING SETS", "GROUP BY");
-    }
+  private Relation groups(Aggregate node, Plan outer, List<Expr> guards) {
     Relation input = relation(node.getInput());
     var aggregates = new Aggregates();
     var results = node.getAggCallList().stream().map(it -> aggregates.add(it, input)).toList();
     List<Expr> keys = node.getGroupSet().asList().stream().map(input.values()::get).toList();
     if (keys.isEmpty()) {
-      return new Relation(aggregates.attach(outer, input.plan()), results);
+      return new Relation(aggregates.attach(outer, input.plan(), guards), results);
     }
     Relation groups = aggregates.groupBy(new Relation(input.plan(), keys));
     return new Relation(groups.plan(), Relation.concat(groups.values(), results));
@@ -200,9 +191,6 @@ final class Planner {
     if (set.kind == SqlKind.UNION) {
       Relation all = Relation.union(List.of(first, second));
       return set.all ? all : Aggregates.distinct(all);
-    }
-    if (set.all) {
-      throw Refusal.of(set.kind + " ALL");
     }
     Relation left = Aggregates.distinct(first);
     Relation right = second.computed();

@@ -18,6 +18,11 @@ final class Refusal extends RuntimeException {
     return new Refusal(problem, "", line);
   }
 
+  /** Refuses a mistake on the statement's first line that has the word. */
+  static Refusal near(String word, String problem) {
+    return new Refusal(problem, word, 0);
+  }
+
   /** Refuses a feature that is outside the subset. */
   static Refusal of(String feature) {
     return of(feature, feature);

@@ -5,21 +5,18 @@ import dev.deltaforge.sql.Expr.Literal;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.util.TimestampString;
 
 /** Gives Calcite's literals and calls their meaning. */
 final class Scalars {
-  /** What each function takes, besides the usual units. */
-  private static final Map<String, String> UNITS =
-      Map.of("EXTRACT", "QUARTER|DOY|ISODOW|EPOCH|", "DATE_TRUNC", "QUARTER|", "TIMESTAMPDIFF", "");
-
   private Scalars() {}
 
   static Expr literal(RexLiteral literal) {
@@ -56,9 +53,6 @@ final class Scalars {
     Type type = Type.of(call.getType());
     Expr first = operands.isEmpty() ? null : operands.get(0);
     Expr last = operands.isEmpty() ? null : operands.get(operands.size() - 1);
-    if (name.matches("CURRENT_(DATE|TIME.*)|LOCALTIME.*|NOW|RAND.*")) {
-      throw Refusal.ofChance(name, name);
-    }
     return switch (name) {
       case "CAST", "WRITTEN_CAST" -> cast(first, call);
       case "AND", "OR" -> Exprs.all(Form.valueOf(name), operands);
@@ -76,15 +70,18 @@ final class Scalars {
 
       case "COALESCE" -> operands.stream().reduce(Exprs::coalesce).orElseThrow();
       case "GREATEST", "LEAST" ->
-          operands.stream().reduce((a, b) -> extreme(name, a, b)).orElseThrow();
+          operands.stream()
+              .map(it -> it.type() == Type.VARCHAR ? Exprs.cast(it, type) : it)
+              .reduce((a, b) -> extreme(name, a, b))
+              .orElseThrow();
       case "CONCAT" ->
-          Exprs.cast(operands, Type.VARCHAR).stream()
-              .map(it -> Exprs.coalesce(it, Exprs.of("")))
+          IntStream.range(0, operands.size())
+              .mapToObj(i -> concatenated(operands.get(i), call.getOperands().get(i)))
               .reduce((a, b) -> function("||", List.of(a, b)))
               .orElseThrow();
       case "||" -> function(name, Exprs.cast(operands, Type.VARCHAR));
       case "LIKE", "ILIKE" -> {
-        Expr escape = operands.size() > 2 ? last : Exprs.of("");
+        Expr escape = operands.size() > 2 ? last : Exprs.of(mayEscape(last) ? "\\" : "");
         String pattern = "Texts.like($0, $1, %s)".formatted(name.equals("ILIKE"));
         yield function(
             "LIKE", List.of(first, Exprs.call(Type.PATTERN, pattern, operands.get(1), escape)));
@@ -94,10 +91,12 @@ final class Scalars {
         all.set(1, Exprs.call(Type.PATTERN, "Pattern.compile($0)", operands.get(1)));
         yield function(name, all);
       }
-      case "EXTRACT", "DATE_TRUNC", "TIMESTAMPDIFF" -> {
-        checkUnit(name, first);
+      case "DATE_TRUNC" -> {
+        checkUnit(first);
         yield function(name, operands);
       }
+      case "NEAREST" -> type == Type.DOUBLE ? function("ROUND", operands) : first;
+      case "/" -> function(type == Type.BIGINT ? name : "QUOTIENT", operands);
       case "+", "-" -> {
         checkWholeDays(call);
         yield function(name, operands);
@@ -117,7 +116,7 @@ final class Scalars {
     Type type = Type.of(call.getType());
     boolean isWritten = call.getOperator().equals(Dialect.WRITTEN_CAST);
     boolean parses =
-        SqlTypeUtil.isCharacter(call.getOperands().get(0).getType()) && !value.columns().isEmpty();
+        SqlTypeUtil.isCharacter(call.getOperands().get(0).getType()) && !(value instanceof Literal);
     if (value.type() == Type.DECIMAL && type == Type.VARCHAR) {
       Expr shown = padded(value, call.getOperands().get(0).getType());
       return Exprs.call(type, "$0.toPlainString()", shown);
@@ -148,6 +147,15 @@ final class Scalars {
     return result;
   }
 
+  /** As in PostgreSQL, CONCAT leaves out a null, and makes t or f of a condition. */
+  private static Expr concatenated(Expr value, RexNode written) {
+    Expr text = Exprs.cast(value, Type.VARCHAR);
+    if (SqlTypeUtil.isBoolean(RexUtil.removeCast(written).getType())) {
+      text = Exprs.call(Type.VARCHAR, "$0.substring(0, 1)", text);
+    }
+    return Exprs.coalesce(text, Exprs.of(""));
+  }
+
   /** Leaves out a null, as PostgreSQL does. */
   private static Expr extreme(String name, Expr a, Expr b) {
     Expr prefersB = Exprs.compare(b, name.equals("LEAST") ? "<" : ">", a);
@@ -162,11 +170,15 @@ final class Scalars {
     return isCast ? value.operands().get(0) : value;
   }
 
-  private static void checkUnit(String function, Expr unit) {
+  /** Without an ESCAPE, a LIKE has the backslash, as in PostgreSQL. */
+  private static boolean mayEscape(Expr pattern) {
+    return !(pattern instanceof Literal fixed) || String.valueOf(fixed.java()).contains("\\\\");
+  }
+
+  private static void checkUnit(Expr unit) {
     String text = unit instanceof Literal fixed ? String.valueOf(fixed.java()) : "a column";
-    if (!text.matches(
-        "(?i)\"(" + UNITS.get(function) + "YEAR|MONTH|WEEK|DAY|HOUR|MINUTE|SECOND)\"")) {
-      throw Refusal.ofFunction(function, " by " + text.replace("\"", ""));
+    if (!text.matches("(?i)\"(DAY|" + CallParser.FIELDS + ")\"")) {
+      throw Refusal.ofFunction("DATE_TRUNC", " by " + text.replace("\"", ""));
     }
   }
 
@@ -176,7 +188,8 @@ final class Scalars {
       if (Type.of(call.getType()) == Type.DATE
           && Type.of(operand.getType()) == Type.INTERVAL
           && operand.getType().getSqlTypeName() != SqlTypeName.INTERVAL_DAY) {
-        throw Refusal.of("Adding less than days to a DATE", "INTERVAL");
+        throw Refusal.of(
+            "Adding less than days to a DATE, without a cast to TIMESTAMP,", "INTERVAL");
       }
     }
   }

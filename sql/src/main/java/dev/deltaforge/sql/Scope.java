@@ -27,14 +27,24 @@ import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 final class Scope {
   private final Planner planner;
   private final List<Expr> values;
-  private final Map<RexNode, Expr> attached = new HashMap<>();
+  private final Map<Guarded, Expr> attached = new HashMap<>();
   private final List<Expr> ties = new ArrayList<>();
   private Plan plan;
+
+  /** What holds wherever the CASEs around the present expression need its value. */
+  private List<Expr> guards = List.of();
+
+  private record Guarded(RexNode node, List<Expr> guards) {}
 
   Scope(Planner planner, Relation input) {
     this.planner = planner;
     values = input.values();
     plan = input.plan();
+  }
+
+  Scope guardedBy(List<Expr> conditions) {
+    guards = conditions;
+    return this;
   }
 
   Relation project(Project project) {
@@ -82,25 +92,52 @@ final class Scope {
         && field.getReferenceExpr() instanceof RexCorrelVariable variable) {
       return planner.outerValue(variable, field.getField());
     } else if (node instanceof RexSubQuery || node instanceof RexOver) {
-      if (!attached.containsKey(node)) {
-        attached.put(
-            node, node instanceof RexOver over ? rank(over) : subquery((RexSubQuery) node));
-      }
-      return attached.get(node);
+      return attach(node);
+    } else if (node.isA(SqlKind.CASE)) {
+      return Scalars.call((RexCall) node, branches(((RexCall) node).getOperands()));
     } else if (node instanceof RexCall call) {
       return Scalars.call(call, call.getOperands().stream().map(this::value).toList());
     }
-    throw Refusal.of(node.isA(SqlKind.DYNAMIC_PARAM) ? "A parameter" : "The expression " + node);
+    throw Refusal.of("The expression " + node);
+  }
+
+  /** Reads the tests and results of a CASE, each under the guard of the tests before it. */
+  private List<Expr> branches(List<RexNode> operands) {
+    List<Expr> around = guards;
+    List<Expr> all = new ArrayList<>();
+    for (int i = 0; i + 1 < operands.size(); i += 2) {
+      List<Expr> before = guards;
+      Expr test = value(operands.get(i));
+      guards = Relation.concat(before, List.of(test));
+      all.addAll(List.of(test, value(operands.get(i + 1))));
+      guards = Relation.concat(before, List.of(Exprs.not(Exprs.coalesce(test, Expr.FALSE))));
+    }
+    all.add(value(operands.get(operands.size() - 1)));
+    guards = around;
+    return all;
+  }
+
+  /**
+   * Adds the steps of a subquery or window, unless they are there under the same or fewer guards.
+   */
+  private Expr attach(RexNode node) {
+    for (int i = 0; i <= guards.size(); i++) {
+      Expr known = attached.get(new Guarded(node, guards.subList(0, i)));
+      if (known != null) {
+        return known;
+      }
+    }
+    List<Expr> around = guards;
+    guards = node instanceof RexOver ? List.of() : around;
+    Expr value = node instanceof RexOver over ? rank(over) : subquery((RexSubQuery) node);
+    attached.put(new Guarded(node, guards), value);
+    guards = around;
+    return value;
   }
 
   /** Rows that a ROW_NUMBER leaves tied are ordered by all that later steps can see of them. */
   private Expr rank(RexOver over) {
     String function = over.getAggOperator().getName();
-    if (!function.matches("ROW_NUMBER|(DENSE_)?RANK")) {
-      throw Refusal.of("A window function other than ROW_NUMBER, RANK or DENSE_RANK", "OVER");
-    } else if (over.getWindow().orderKeys.isEmpty()) {
-      throw Refusal.ofChance(function + " without ORDER BY", function);
-    }
     List<Expr> partition = over.getWindow().partitionKeys.stream().map(this::value).toList();
     List<Plan.Order> order = new ArrayList<>();
     for (var by : over.getWindow().orderKeys) {
@@ -117,7 +154,7 @@ final class Scope {
 
   private Expr subquery(RexSubQuery query) {
     if (query.isA(SqlKind.SCALAR_QUERY)) {
-      Relation total = planner.attachTotal(query.rel, plan);
+      Relation total = planner.attachTotal(query.rel, plan, guards);
       if (total != null) {
         plan = total.plan();
         return total.values().get(0);
@@ -126,7 +163,7 @@ final class Scope {
       var aggregates = new Aggregates();
       Expr count = aggregates.add(Fold.COUNT, Expr.TRUE, false);
       Expr least = aggregates.add(Fold.MIN, rows.values().get(0), false);
-      plan = aggregates.attach(plan, rows.plan());
+      plan = aggregates.attach(plan, rows.plan(), guards);
       return Exprs.when(
           Exprs.call(Type.BOOLEAN, "Values.isSingle($0)", count),
           least,
@@ -136,7 +173,7 @@ final class Scope {
     for (Plan rows : witnessesOf(query)) {
       var aggregates = new Aggregates();
       found.add(Exprs.not(Exprs.isNull(aggregates.add(Fold.ANY_ROW, Expr.TRUE, false))));
-      plan = aggregates.attach(plan, rows);
+      plan = aggregates.attach(plan, rows, guards);
     }
     Expr isTrue = found.remove(0);
     Expr unlessTrue = Exprs.when(Exprs.all(Form.OR, found), Exprs.nullOf(Type.BOOLEAN), Expr.FALSE);

@@ -9,26 +9,29 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import org.apache.calcite.plan.RelOptUtil;
-import org.apache.calcite.rel.RelRoot;
-import org.apache.calcite.sql.SqlUtil;
 
 /** A file's statements so far, as Java. A statement that is refused leaves no trace. */
 final class Script {
   private final Catalog catalog = new Catalog();
   private final Modules modules = new Modules();
-
+  private final List<String> views = new ArrayList<>();
   private boolean hasInput;
 
   Script(Optional<JavaJob> base) {
     if (base.isPresent()) {
       modules.addJavaJob(base.get().className());
-      for (Graph.Table<?> table : base.get().graph().tables()) {
-        catalog.add(table.name(), modules.addJavaTable(table.name(), table.shape()));
-      }
-
+      base.get().graph().tables().forEach(this::addJavaTable);
       hasInput = true;
     }
+  }
+
+  void addJavaTable(Graph.Table<?> table) {
+    catalog.add(table.name(), modules.addJavaTable(table.name(), table.shape()));
+    hasInput = true;
+  }
+
+  List<String> views() {
+    return views;
   }
 
   void add(Statement words) {
@@ -69,19 +72,18 @@ final class Script {
     String name = newName(words);
     List<String> names = words.accept("(") ? words.names() : new ArrayList<>();
     words.expect("AS");
-    RelRoot query = catalog.query(words);
+    Catalog.Query query = catalog.query(words);
     if (names.isEmpty()) {
-      for (String column : query.validatedRowType.getFieldNames()) {
-        names.add(SqlUtil.isGeneratedAlias(column) ? "column" + (names.size() + 1) : column);
-      }
-    } else if (names.size() != query.fields.size()) {
-      throw Refusal.at(0, "The query has " + query.fields.size() + " columns, unlike the view");
+      query
+          .columns()
+          .forEach(it -> names.add(it.isNamed() ? it.name() : "column" + (names.size() + 1)));
+    } else if (names.size() != query.columns().size()) {
+      throw Refusal.at(0, "The query has " + query.columns().size() + " columns, unlike the view");
     }
     checkDistinct(names);
-    var rows = query.project();
-    Relation plan = new Planner().relation(rows);
-    var types = RelOptUtil.getFieldTypeList(rows.getRowType());
-    catalog.add(name, modules.addView(name, names, plan, types, isPublished));
+    Relation plan = new Planner().relation(query.rows());
+    catalog.add(name, modules.addView(name, names, plan, query, isPublished));
+    views.add(name);
   }
 
   private String newName(Statement words) {

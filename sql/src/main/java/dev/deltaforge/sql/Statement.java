@@ -2,41 +2,54 @@ package dev.deltaforge.sql;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.calcite.sql.parser.SqlParserPos;
 
-/**
- * The words of one statement, which are read from the first on. Calcite's parsers know either
- * CREATE or the names that users expect to need no quotes, so they get only the queries.
- */
+/** The words of one statement, which are read from the first on. */
 final class Statement {
+  /** A number takes the letters after it, so that 0x1F is not 0 with an alias. */
   private static final Pattern WORD =
       Pattern.compile(
-          "(?<comment>--[^\\n\\r]*+|/\\*.*?\\*/)|(?:'[^']*+')++|(?:\"[^\"]*+\")++|[\\p{L}\\d_$]++|\\S",
+          "(?<comment>--[^\\n]*+|/\\*.*?\\*/)|(?:'[^']*+')++|(?:\"[^\"]*+\")++"
+              + "|(?:(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][-+]\\d)?+|[\\p{L}_])[\\p{L}\\p{M}\\d_$]*+"
+              + "|::|\\|\\||[<>!]=|<>|\\S",
           Pattern.DOTALL);
 
-  private final String file;
+  private static final String NAME = "\".+\"|[\\p{L}_].*";
+
+  /** These are names only in quotes, or after AS or a dot. */
+  private static final String KEYWORDS =
+      "ALL|AND|AS|ASC|BETWEEN|BOTH|CASE|CROSS|DESC|DISTINCT|ELSE|END|EXCEPT|FALSE|FETCH|FOR|FROM"
+          + "|FULL|GROUP|HAVING|ILIKE|IN|INNER|INTERSECT|IS|JOIN|LEADING|LEFT|LIKE|LIMIT|NATURAL|NOT"
+          + "|NULL|OFFSET|ON|OR|ORDER|OUTER|QUALIFY|RIGHT|SELECT|THEN|TRAILING|TRUE|UNION|USING|WHEN"
+          + "|WHERE|WITH";
+
+  /** Keywords of PostgreSQL that we have no use for, and must not take for an alias. */
+  private static final String UNSUPPORTED =
+      "ARRAY|COLLATE|CURRENT_(USER|ROLE|SCHEMA|CATALOG)|INTO|ISNULL|LATERAL|NOTNULL|OVERLAPS"
+          + "|SESSION_USER|SIMILAR|SYMMETRIC|TABLESAMPLE|TO|WINDOW";
+
   private final List<Word> words = new ArrayList<>();
   private int next;
 
-  private record Word(String text, int start, int line) {}
+  private record Word(String text, int line) {}
 
-  private Statement(String file) {
-    this.file = file;
-  }
+  private Statement() {}
 
   /** Divides a file at its semicolons. */
   static List<Statement> allIn(String text) {
     String file = text.replaceAll("\r\n?", "\n").replaceFirst("^\\x{FEFF}", "");
-    List<Statement> all = new ArrayList<>(List.of(new Statement(file)));
+    List<Statement> all = new ArrayList<>(List.of(new Statement()));
     int line = 1;
     int counted = 0;
     for (Matcher word = WORD.matcher(file); word.find(); counted = word.start()) {
       line += (int) file.substring(counted, word.start()).chars().filter(c -> c == '\n').count();
       if (word.group().equals(";")) {
-        all.add(new Statement(file));
+        all.add(new Statement());
       } else if (word.group("comment") == null) {
-        all.get(all.size() - 1).words.add(new Word(word.group(), word.start(), line));
+        all.get(all.size() - 1).words.add(new Word(word.group(), line));
       }
     }
     return all.stream().filter(it -> !it.words.isEmpty()).toList();
@@ -61,7 +74,7 @@ final class Statement {
 
   /** Reads a name, with or without quotes. */
   String name() {
-    String text = take("\".+\"|[\\p{L}_].*", "a name");
+    String text = take(NAME, "a name");
     return text.replaceAll("^\"|\"$", "").replace("\"\"", "\"");
   }
 
@@ -79,28 +92,48 @@ final class Statement {
     return Integer.parseInt(take("\\d{1,9}", "a number"));
   }
 
-  /** Returns the unread text, on the lines that it has in the file. */
-  String rest() {
-    if (isAtEnd()) {
-      throw unexpected("a query");
-    }
-    Word first = words.get(next);
-    Word last = words.get(words.size() - 1);
-    // Without quotes, Calcite's parser takes DATE_TRUNC for BigQuery's function of that name.
-    String query =
-        WORD.matcher(file.substring(first.start, last.start + last.text.length()))
-            .replaceAll(it -> it.group().equalsIgnoreCase("DATE_TRUNC") ? "\"DATE_TRUNC\"" : "$0");
-    return "\n".repeat(first.line - 1) + query;
+  /** Reads a text in single quotes. */
+  String text() {
+    String text = take("(?s)'.*'", "a text that ends");
+    return text.substring(1, text.length() - 1).replace("''", "'");
+  }
+
+  /** Returns a coming word in capitals, or an empty text beyond the last. */
+  String peek(int ahead) {
+    int at = next + ahead;
+    return at < words.size() ? words.get(at).text.toUpperCase(Locale.ROOT) : "";
+  }
+
+  boolean nextIs(String pattern) {
+    return !isAtEnd() && peek(0).matches(pattern);
+  }
+
+  /** Moves past the next word, if it fits a pattern. */
+  void skip(String pattern) {
+    next += nextIs(pattern) ? 1 : 0;
+  }
+
+  boolean isAtName() {
+    return nextIs(NAME) && !nextIs(KEYWORDS + "|" + UNSUPPORTED);
+  }
+
+  SqlParserPos position() {
+    return new SqlParserPos(words.get(Math.min(next, words.size() - 1)).line, 1);
   }
 
   Refusal unexpected(String wanted) {
     String found = next < words.size() ? words.get(next).text : "the statement's end";
-    return problem("Expected %s, but found %s".formatted(wanted, found));
+    String hint =
+        nextIs(KEYWORDS + "|" + UNSUPPORTED) ? ". If it is a name, put it in double quotes" : "";
+    return problem(
+        nextIs(UNSUPPORTED)
+            ? peek(0) + " is not supported" + hint
+            : "Expected %s, but found %s%s".formatted(wanted, found, hint));
   }
 
   /** Returns a refusal at the word that comes next. */
   Refusal problem(String message) {
-    return Refusal.at(words.get(Math.min(next, words.size() - 1)).line, message);
+    return Refusal.at(position().getLineNum(), message);
   }
 
   /** Returns the first line that has a phrase, or else the first of all. */
@@ -116,7 +149,7 @@ final class Statement {
 
   private boolean has(String phrase, int start) {
     int at = start;
-    for (String word : phrase.split(" ", -1)) {
+    for (String word : phrase.split(" ", phrase.startsWith("'") ? 1 : -1)) {
       if (at >= words.size() || !words.get(at++).text.equalsIgnoreCase(word)) {
         return false;
       }
@@ -124,7 +157,7 @@ final class Statement {
     return true;
   }
 
-  private String take(String pattern, String wanted) {
+  String take(String pattern, String wanted) {
     if (next == words.size() || !words.get(next).text.matches(pattern)) {
       throw unexpected(wanted);
     }

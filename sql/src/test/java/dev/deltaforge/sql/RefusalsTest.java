@@ -32,13 +32,13 @@ class RefusalsTest {
           SELECT~ROW_NUMBER() OVER (PARTITION BY k) FROM t => 5: ROW_NUMBER without ORDER BY
           SELECT~ANY_VALUE(a) FROM t => 5: ANY_VALUE is not supported
           SELECT id FROM t~TABLESAMPLE BERNOULLI(5) => 5: TABLESAMPLE is not supported
-          SELECT /* SIN */ 'SIN',~SIN(a) FROM t => 5: SIN of [BIGINT] is not supported
-          SELECT~nothing(a) FROM t => 5: No match found for function signature nothing
+          SELECT /* SIN */ 'SIN',~SIN(a) FROM t => 5: SIN is not supported
+          SELECT~nothing(a) FROM t => 5: NOTHING is not supported
           SELECT id,~z FROM t => 5: Column 'z' not found
           SELECT id FROM~later => 5: Object 'later' not found
-          SELECT id FROM t~WHERE => 5: Incorrect syntax near the keyword 'WHERE'
-          SELECT~ARRAY[a] FROM t => 5: The type ARRAY is not supported
-          SELECT~CAST(a AS TIME) FROM t => 5: Cast function cannot convert
+          SELECT id FROM t~WHERE => 5: Expected a value, but found the statement's end
+          SELECT~ARRAY[a] FROM t => 5: ARRAY is not supported
+          SELECT~CAST(a AS TIME) FROM t => 5: The type TIME is not supported
           SELECT~CAST(w AS VARCHAR(2)) FROM u => 5: In a cast, a DECIMAL needs its precision, and no other
           SELECT~CAST(w AS DECIMAL) FROM u => 5: In a cast, a DECIMAL needs its precision
           SELECT~CAST(f AS VARCHAR) FROM u => 5: A cast from DOUBLE to VARCHAR is not supported
@@ -48,17 +48,37 @@ class RefusalsTest {
           SELECT~EXTRACT(DOW FROM ts) FROM u => 5: EXTRACT by DOW is not supported
           SELECT~SUM(a) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM t => 5: A window function other than
           SELECT~COUNT(DISTINCT k, a) FROM t => 5: COUNT of several values
-          SELECT id FROM t WHERE a = ? => 4: A parameter is not supported
+          SELECT id FROM t WHERE a = ? => 4: Expected a value, but found ?
           WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r => 4: WITH RECURSIVE is not supported
           SELECT t.id, s.id FROM t, s => 4: Two columns are called id
           SELECT k FROM t~EXCEPT ALL SELECT k FROM s => 5: EXCEPT ALL is not supported
           SELECT b FROM t,~LATERAL (SELECT b FROM s WHERE s.k = t.k) x => 5: LATERAL is not supported
           SELECT (SELECT~SUM(t.a) FROM s) FROM t => 5: SUM of only an outer query's columns
           SELECT~STDDEV(a) FROM t => 5: STDDEV is not supported
-          SELECT -a AS a FROM t~ORDER BY a + 1 LIMIT 2 => 5: a is both a column and an alias
+          SELECT id, ok~ISNULL FROM u => 5: ISNULL is not supported
+          SELECT id, ok~NOTNULL FROM u => 5: NOTNULL is not supported
+          SELECT id FROM u WHERE (d, d)~OVERLAPS (d, d) => 5: OVERLAPS is not supported
+          SELECT id FROM u WHERE w~SIMILAR TO 'a' => 5: SIMILAR is not supported
+          SELECT id FROM t WHERE a BETWEEN~SYMMETRIC 2 AND 1 => 5: SYMMETRIC is not supported
+          SELECT ts -~INTERVAL '0.000001' SECOND FROM u => 5: An INTERVAL is a whole number
+          SELECT id FROM t WHERE (k, a)~>= ALL (SELECT k, b FROM s) => 5: Several values can only be compared
+          SELECT id FROM t WHERE (k, a)~<> ANY (SELECT k, b FROM s) => 5: Several values can only be compared
+          SELECT id FROM t WHERE~(k, a) <> (1, 2) => 5: Several values in parentheses
+          SELECT a FROM t~ANTI JOIN s ON a = b => 5: ANTI JOIN is not supported
+          SELECT~0x1F => 5: Expected a value, but found 0x1F
+          SELECT id FROM t WHERE a =~'1.5x' => 5: '1.5x' is no
+          SELECT~DATE '2027-02-30' => 5: '2027-02-30' is no DATE
+          SELECT~w::CHAR FROM u => 5: A cast to CHAR keeps one character
+          SELECT COALESCE(k, w) FROM u => 4: A VARCHAR in the place of a BIGINT
+          SELECT~GREATEST(k, w) FROM u => 5: GREATEST of [BIGINT, VARCHAR]
+          SELECT k FROM u UNION SELECT w FROM u => 4: A VARCHAR in the place of a BIGINT
+          SELECT id FROM u WHERE~ok = 2 => 5: Cannot apply '='
+          SELECT~k FROM t, s => 5: Column 'k' is ambiguous
+          SELECT a FROM t, s JOIN u~ON t.id = u.id => 5: Table 't' not found
+          SELECT k, SUM(a) AS a FROM t GROUP BY k~HAVING a > 1 => 5: Expression 't.a' is not being grouped
           SELECT k AS a FROM t~QUALIFY RANK() OVER (ORDER BY a) = 1 => 5: a is both a column and an alias
           SELECT w + 1 FROM u => 4: A VARCHAR in the place of a
-          SELECT k, COUNT(*) FROM t~GROUP BY ROLLUP (k) => 5: ROLLUP, CUBE or GROUPING SETS is not supported
+          SELECT k, COUNT(*) FROM t~GROUP BY ROLLUP (k) => 5: ROLLUP is not supported
           DELETE FROM t => 4: Expected a query
           SELECT 1;~INSERT INTO t VALUES (1, 2, 3) => 5: Expected CREATE TABLE
           SELECT 1;~CREATE VIEW T AS SELECT 2 => 5: There is a table or view T already

@@ -11,12 +11,15 @@ import dev.deltaforge.api.codec.Named;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.lifecycle.deploy.Deployer;
 import dev.deltaforge.lifecycle.deploy.JobSpec;
+import dev.deltaforge.lifecycle.deploy.SqlCompiler;
 import dev.deltaforge.protocol.Mode;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -168,6 +171,74 @@ class SqlJobTest {
     store.run(Mode.AUTO);
 
     assertThat(store.lines("v")).containsExactly("{\"price\":1000.0}");
+  }
+
+  @Test
+  void aColumnIsNotNarrowedBelowItsKeptValues() throws IOException {
+    String sql = SALES + "CREATE MATERIALIZED VIEW v AS SELECT id, price FROM sales";
+    store.deploy(sql);
+    store.submit("sales", TWO_SALES);
+    store.run(Mode.AUTO);
+
+    store.deploy(sql.replace("(5, 2)", "(3, 1)"));
+    store.run(Mode.AUTO);
+    store.deploy(sql.replace("(5, 2)", "(3, 0)"));
+
+    assertThatThrownBy(() -> store.run(Mode.AUTO))
+        .hasMessageContaining("does not fit DECIMAL(3, 0)");
+    assertThat(store.lines("v"))
+        .containsExactly("{\"id\":1,\"price\":1.5}", "{\"id\":2,\"price\":2.0}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sales", "shop"})
+  void aKeptNameIsNotRespelled(String name) throws IOException {
+    String sql = SALES + "CREATE MATERIALIZED VIEW v AS SELECT id, shop FROM sales";
+    store.deploy(sql);
+    store.submit("sales", TWO_SALES);
+    String capitals = name.toUpperCase(Locale.ROOT);
+
+    assertThatThrownBy(() -> store.deploy(sql.replace(name, capitals)))
+        .hasMessageContaining(capitals + " as " + name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ROUND(AVG(a), 2) AS n FROM t GROUP BY k, a",
+        "COUNT(*) AS n FROM t GROUP BY k, a ORDER BY n LIMIT 3",
+        "COUNT(*) AS n FROM t GROUP BY k, a QUALIFY RANK() OVER (ORDER BY COUNT(*)) < 3",
+        "(SELECT MIN(b) FROM s) AS n FROM t GROUP BY k, a HAVING COUNT(*) IN (SELECT b FROM s)"
+      })
+  void aViewsKeyIsItsLeadingGroups(String rest) throws IOException {
+    store.deploy(Comparison.TABLES + "CREATE MATERIALIZED VIEW v AS SELECT k, a, " + rest);
+
+    assertThat(store.job().graph().tables().get(0).keyFields()).isEqualTo(2);
+  }
+
+  @Test
+  void aJobThatAnEarlierReleaseMisreadStopsUntilItIsDeployedAgain() throws IOException {
+    String sql =
+        """
+        CREATE TABLE t (id BIGINT PRIMARY KEY, a BIGINT, b BIGINT);
+        CREATE MATERIALIZED VIEW sums AS SELECT a, SUM(b) AS total FROM t GROUP BY a;
+        CREATE MATERIALIZED VIEW shares AS SELECT a / b::FLOAT AS share FROM t""";
+    Path jar = folder.resolve("sql.jar");
+    Path misread = Files.writeString(folder.resolve("job.sql"), sql.replace("a / b", "(a / b)"));
+    new CalciteCompiler().compile(misread, Optional.empty(), jar);
+    try (var files = FileSystems.newFileSystem(jar)) {
+      Files.writeString(files.getPath("job.sql"), sql);
+      Files.delete(files.getPath(SqlCompiler.MARK));
+    }
+    store.deploy(new Deployer(SqlCompiler.JOB, JobSpec.of(List.of(jar), Map.of())));
+    store.submit("t", "{\"id\":1,\"a\":1,\"b\":2}");
+
+    assertThatThrownBy(() -> store.run(Mode.AUTO))
+        .hasMessageContainingAll("may have wrong rows: shares.", "--sql");
+
+    store.deploy(sql);
+    store.run(Mode.AUTO);
+    assertThat(store.lines("shares")).containsExactly("{\"share\":0.5}");
   }
 
   @Test

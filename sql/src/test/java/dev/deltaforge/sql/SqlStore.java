@@ -62,6 +62,10 @@ final class SqlStore implements AutoCloseable {
     job = candidate.deployTo(store);
   }
 
+  JobCode job() {
+    return job;
+  }
+
   BackfillReport preview(Deployer candidate) {
     return candidate.preview(store);
   }

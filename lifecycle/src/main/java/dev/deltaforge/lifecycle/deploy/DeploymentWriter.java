@@ -126,6 +126,9 @@ record DeploymentWriter(Store store, CandidateJob job) {
   }
 
   private SchemaChange schemaChange(Deployment last, Version head, SchemaRetirement retirement) {
+    if (job.className().equals(SqlCompiler.JOB)) {
+      EarlierSqlJobs.checkSpelling(job.graph(), last);
+    }
     var past = new EarlierJobs(new Deployments(store), last, head);
     return new SchemaChange(job.graph(), past, retirement);
   }

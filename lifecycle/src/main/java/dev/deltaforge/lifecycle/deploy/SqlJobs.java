@@ -40,8 +40,7 @@ public final class SqlJobs {
       jar.getParent().toFile().deleteOnExit();
       jar.toFile().deleteOnExit();
       BundleWriters.readClosed(JobSpec.of(List.of(file), spec.parameters()), () -> file);
-      ServiceLoader.load(SqlCompiler.class, module)
-          .findFirst()
+      compilerIn(module)
           .orElseThrow(() -> refusal("This installation has no lib/sql. Use the whole archive"))
           .compile(file, base, jar);
       jars.add(jar);
@@ -56,8 +55,12 @@ public final class SqlJobs {
     return new DeltaForgeException(ErrorCode.BAD_USAGE, problem + ". Nothing was deployed.");
   }
 
+  static Optional<SqlCompiler> compilerIn(ClassLoader module) {
+    return ServiceLoader.load(SqlCompiler.class, module).findFirst();
+  }
+
   /** Its libraries stay off the class path of servers and workers. */
-  private static URLClassLoader module() throws IOException {
+  static URLClassLoader module() throws IOException {
     List<URL> urls = new ArrayList<>();
     File[] jars = new File(System.getProperty("deltaforge.home", "/"), "lib/sql").listFiles();
     for (File jar : jars == null ? new File[0] : jars) {

@@ -28,6 +28,11 @@ public final class Numbers {
     return b == -1 ? Math.negateExact(a) : a / divisor(b);
   }
 
+  /** Rounds only once, so that 0.3 / 0.1 is 3. */
+  public static double divide(BigDecimal a, BigDecimal b) {
+    return a.divide(divisor(b), MathContext.DECIMAL128).doubleValue();
+  }
+
   public static double mean(BigDecimal sum, long count) {
     return sum.divide(BigDecimal.valueOf(count), MathContext.DECIMAL128).doubleValue();
   }
@@ -84,6 +89,14 @@ public final class Numbers {
           number + " does not fit DECIMAL(" + precision + ", " + scale + ")");
     }
     return rounded;
+  }
+
+  /** Returns a value of an input, unless its column has been narrowed so that it does not fit. */
+  public static BigDecimal kept(BigDecimal value, long precision, long scale, String problem) {
+    if (!fits(value, precision, scale)) {
+      throw new ArithmeticException(problem + ". Widen the column, or correct the record");
+    }
+    return value;
   }
 
   /** Returns whether a column can hold a value without rounding it. */

@@ -1,5 +1,6 @@
 package dev.deltaforge.sql.runtime;
 
+import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -49,9 +50,12 @@ public final class Times {
       case "HOUR" -> time.getHour();
       case "MINUTE" -> time.getMinute();
       case "SECOND" -> time.getSecond();
-      case "EPOCH" -> instant.getEpochSecond();
       default -> throw new IllegalArgumentException(field);
     };
+  }
+
+  public static BigDecimal epoch(Instant time) {
+    return BigDecimal.valueOf(time.getNano(), 9).add(BigDecimal.valueOf(time.getEpochSecond()));
   }
 
   public static Instant truncate(String unit, Instant instant) {

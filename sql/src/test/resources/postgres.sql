@@ -1,0 +1,45 @@
+SELECT city, COUNT(paid) / COUNT(*)::FLOAT FROM orders GROUP BY city
+SELECT id, 1 + qty::FLOAT / 2, amount - amount::INT, 'x' || amount::INT, -amount::INT FROM orders
+SELECT id FROM orders WHERE due = ts::DATE
+SELECT id, cents + 1 || '01', cents - 1 || '.5' FROM orders
+SELECT id, qty = 1 IS NULL, NOT qty IS NULL = paid, qty IN (1, 2) = paid, qty > 1 IS DISTINCT FROM paid FROM orders
+SELECT city, qty, age, staff FROM orders FULL JOIN customers USING (city) FULL JOIN shops USING (city)
+SELECT * FROM customers NATURAL RIGHT JOIN shops NATURAL JOIN orders
+SELECT city, qty, age, staff FROM orders JOIN customers USING (city) RIGHT JOIN shops USING (city)
+SELECT id, customer, * FROM orders JOIN customers USING (customer)
+SELECT qty + 1 AS a, age AS b, * FROM orders NATURAL JOIN customers
+SELECT id FROM orders JOIN customers USING (customer) WHERE customer > 1
+SELECT name, qty, staff FROM shops, orders RIGHT JOIN customers ON orders.customer = customers.customer
+SELECT age, qty, staff FROM shops, orders JOIN customers USING (city)
+SELECT id FROM orders ORDER BY COALESCE(amount, '0') DESC, id LIMIT 3
+SELECT MAX(CASE WHEN qty > 0 THEN qty ELSE '0' END) FROM orders
+SELECT id FROM orders WHERE COALESCE(ts, '9999-12-31') > '2027-01-05'
+SELECT MAX(x) FROM (SELECT qty AS x FROM orders UNION ALL SELECT '9') u
+SELECT id, EXTRACT(EPOCH FROM ts), (EXTRACT(EPOCH FROM ts) - EXTRACT(EPOCH FROM due)) / 3600 FROM orders
+SELECT id, EXTRACT(HOUR FROM ts) + EXTRACT(MINUTE FROM ts) / 60, FLOOR(qty) / 2, FLOOR(amount / 0.1) FROM orders
+SELECT city, SUM(cents) / COUNT(*), SUM(qty) / COUNT(*), SUM(qty::BIGINT) / 4, AVG(id)::INT FROM orders GROUP BY city
+SELECT total / 100 FROM (SELECT SUM(cents) AS total FROM orders GROUP BY city) x
+SELECT id, (id / 2.0)::INT, (id::FLOAT / 2)::INT, id / 2. FROM orders
+SELECT LOWER(city) AS city, COUNT(*) FROM orders GROUP BY 1 HAVING COUNT(*) FILTER (WHERE city = 'Oslo') > 0
+SELECT city, SUM(qty) AS qty FROM orders GROUP BY city ORDER BY SUM(qty) DESC, city LIMIT 2
+SELECT -id AS id FROM orders ORDER BY id + 1 LIMIT 2
+SELECT id::TEXT FROM orders ORDER BY id DESC LIMIT 2
+SELECT count, qty FROM (SELECT COUNT(*), qty::BIGINT FROM orders GROUP BY 2) x
+SELECT id, CASE WHEN qty <> 0 THEN (SELECT name FROM customers c WHERE c.customer = 9 / qty) END FROM orders
+SELECT id, CASE WHEN qty = 0 THEN 0 ELSE (SELECT COUNT(*) FROM shops WHERE staff / qty > 0) END FROM orders
+SELECT id FROM orders WHERE CASE WHEN qty <> 0 THEN id % qty IN (SELECT customer FROM customers) ELSE FALSE END
+SELECT customer, CASE WHEN name = '12' THEN (SELECT qty FROM orders WHERE id = name::BIGINT) END FROM customers
+SELECT id, (SELECT MAX(CASE WHEN qty <> 0 THEN (SELECT age FROM customers WHERE customer = staff / qty) END) FROM shops) FROM orders
+SELECT id, RANK() OVER (ORDER BY CAST(weight AS INT)), RANK() OVER (ORDER BY CAST(weight AS DECIMAL(9, 1))) FROM orders
+SELECT id, ts + INTERVAL '0.001' SECOND, due + INTERVAL '2 weeks', due - INTERVAL '365' DAY FROM orders
+SELECT customer, name LIKE 'a\_b', name LIKE '%\%%', 'a_b' LIKE 'a\_' || name FROM customers
+SELECT id, CONCAT(paid, '/', amount), paid || 'x', GREATEST(due, '2027-01-01'), LEAST('5', '10', qty), GREATEST(NULL, qty) FROM orders
+(SELECT id FROM orders ORDER BY id DESC) LIMIT 2
+SELECT id FROM orders UNION SELECT id FROM shops INTERSECT SELECT age FROM customers
+SELECT id FROM shops s WHERE EXISTS (SELECT 1 FROM customers s WHERE age > staff)
+SELECT city, RANK() OVER (ORDER BY SUM(CASE WHEN qty NOT IN (1, 2) THEN 1 ELSE 0 END)) FROM orders GROUP BY city
+SELECT city, (SELECT COUNT(*) FROM shops s WHERE s.city = o.city) FROM orders o GROUP BY city
+SELECT x, GREATEST(due, ts) FROM orders, (VALUES (1 + 1), (-1), (1.5 / 2)) v (x)
+SELECT s.*, o.* FROM (SELECT o.id, s.id FROM shops s JOIN orders o USING (city)) s (a), orders o WHERE a = o.id
+WITH orders AS (SELECT id + 1 AS id FROM orders), b (x) AS (VALUES (2), (1 + 2)) SELECT * FROM b JOIN orders ON x = id
+SELECT DISTINCT city, RANK() OVER (ORDER BY staff % 2.5) AS place FROM shops ORDER BY place DESC, 1 LIMIT 3
