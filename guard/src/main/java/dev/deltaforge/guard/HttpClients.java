@@ -1,5 +1,7 @@
 package dev.deltaforge.guard;
 
+import java.util.Arrays;
+import javax.net.ssl.SSLParameters;
 import java.net.http.HttpClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,11 +20,24 @@ public final class HttpClients {
     HttpClient client = (HttpClient) httpClient;
     if (client.proxy().isPresent()
         || client.cookieHandler().isPresent()
-        || client.authenticator().isPresent()) {
+        || client.authenticator().isPresent() || !tlsOf(client).equals(Plain.TLS)) {
       return Optional.empty();
     }
     List<Object> settings = new ArrayList<>(List.of(client.followRedirects(), client.version()));
     settings.removeAll(List.of(HttpClient.Redirect.NEVER, HttpClient.Version.HTTP_2));
+    client.connectTimeout().map(Object::toString).ifPresent(settings::add);
     return Optional.of(settings);
+  }
+
+  /** A context is compared by identity, since it does not tell whom it trusts. */
+  private static List<Object> tlsOf(HttpClient client) {
+    SSLParameters tls = client.sslParameters();
+    return Arrays.asList(client.sslContext(), Arrays.toString(tls.getProtocols()), Arrays.toString(tls.getCipherSuites()),
+        Arrays.toString(tls.getApplicationProtocols()), tls.getServerNames(), tls.getEndpointIdentificationAlgorithm(), tls.getAlgorithmConstraints());
+  }
+
+  /** The TLS settings of a client that was given none, which are found only once they are needed. */
+  private static final class Plain {
+    static final List<Object> TLS = tlsOf(HttpClient.newHttpClient());
   }
 }

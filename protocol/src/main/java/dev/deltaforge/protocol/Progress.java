@@ -11,6 +11,9 @@ public interface Progress {
 
   void update(RunStatus status);
 
+  /** Says that nothing is under way until the next {@link #update}, as while a build is held. */
+  default void paused() {}
+
   /** Hears of each version that a run publishes. A large backlog takes several. */
   default void published(RunReport report) {}
 }

@@ -53,8 +53,7 @@ public record NoiseCall(String input, InputFunction function, List<Line> lines) 
             Schemas.peek(ingest.store()).of(jobs.input()),
             ResultReader.keyOf(ingest.store().secret(), function),
             jobs.reader().graph().loader(),
-            null,
-            !ingest.markings().areRemote());
+            null);
     return filter.noiseAmong(candidates).toLongArray();
   }
 

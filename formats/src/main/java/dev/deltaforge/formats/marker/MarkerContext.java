@@ -70,10 +70,7 @@ public final class MarkerContext {
     leastBytes = recordBytes;
   }
 
-  /** Returns whether other processes own the fingerprints, as on a cluster. */
-  public boolean areRemote() {
-    return lookup.isRemote();
-  }
+  
 
   /**
    * Starts on an upload.

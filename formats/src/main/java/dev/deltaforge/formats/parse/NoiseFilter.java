@@ -6,7 +6,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.input.RecordDecoder;
-import dev.deltaforge.engine.operator.input.EarlyResults;
+
 import dev.deltaforge.engine.operator.input.ResultReader;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.watch.CallTimer;
@@ -37,13 +37,12 @@ public final class NoiseFilter {
   private final byte[] key;
   private final ClassLoader loader;
   private final ClassLoader other;
-  private final boolean runsAreHere;
+  
 
   /** A call that was cut short may have left the job's classes in any state. */
   private volatile boolean isOff;
 
-  /** A function that has thrown may have left a buffer half full. */
-  private volatile boolean hasThrown;
+  
 
   /** A line's row of the bodies, and its key's record in the basis. */
   public record Candidate(RowWriter row, int keyEnd, Kept kept) {}
@@ -67,21 +66,19 @@ public final class NoiseFilter {
    *
    * @param key the function's {@link ResultReader#keyOf}
    * @param other the loader of a second job whose checks run too, or null
-   * @param runsAreHere whether this process will map the changed records
    */
   public NoiseFilter(
       Input<?> input,
       InputSchema schema,
       byte[] key,
       ClassLoader loader,
-      ClassLoader other,
-      boolean runsAreHere) {
+      ClassLoader other) {
     this.input = input;
     this.schema = schema;
     this.key = key;
     this.loader = loader;
     this.other = other;
-    this.runsAreHere = runsAreHere;
+    
   }
 
   /** Compares some lines, for any thread. If a call never returns, they all stay whole. */
@@ -158,7 +155,7 @@ public final class NoiseFilter {
         result = reader.resultOf(fields);
       } catch (RuntimeException e) {
         LOG.debug("The function of '{}' fails on a line, which is kept whole.", input.name(), e);
-        hasThrown = true;
+        
       } catch (Error e) {
         LOG.debug("The function of '{}' was cut short.", input.name(), e);
         turnOff();
@@ -170,15 +167,7 @@ public final class NoiseFilter {
         var unused = Guard.takeRefusalOnThisThread();
         turnOff();
       }
-      if (result == null || isOff) {
-        return false;
-      } else if (line.kept.hasResult(
-          reader.hashOf(line.row.bytes(), HEADER, line.keyEnd, result))) {
-        return true;
-      } else if (runsAreHere && !hasThrown) {
-        EarlyResults.put(key, line.row.bytes(), line.keyEnd, result);
-      }
-      return false;
+      return result != null && !isOff && line.kept.hasResult(reader.hashOf(line.row.bytes(), HEADER, line.keyEnd, result));
     }
   }
 

@@ -44,11 +44,11 @@ final class CodeWalk {
               + "|java/(io|math|net|nio|security|text|time|util|lang/ref|lang/runtime)/.*"
               + "|java/lang/([^/]+|invoke/(LambdaMetafactory|StringConcatFactory))");
 
-  /** Those among them that find classes, resources or programs by name. */
+  /** Those among them that find classes, resources or programs by name, or read annotations. */
   private static final Pattern FINDS_BY_NAME =
       Pattern.compile(
           ".*/(Class|\\w*ClassLoader|Module\\w*|Package|Process\\w*|Runtime|StackWalker"
-              + "|ServiceLoader|\\w*ResourceBundle|Object(In|Out)put\\w*)");
+              + "|ServiceLoader|\\w*ResourceBundle|Object(In|Out)put\\w*|api/codec/Codec)");
 
   private static final Set<String> HARMLESS =
       Set.of("desiredAssertionStatus", "getName", "getSimpleName", "availableProcessors");

@@ -112,7 +112,8 @@ public final class DeploymentRunner {
       return Optional.empty();
     }
     try {
-      return build(build, Mode.AUTO, waitsForInput, held::awaitRelease, progress);
+      LongPredicate awaitsRelease = version -> { progress.paused(); return held.awaitRelease(version); };
+ return build(build, Mode.AUTO, waitsForInput, awaitsRelease, progress);
     } catch (DeltaForgeException e) {
       triedInput = endsTheDeployment(e) ? input : List.of();
       throw e;

@@ -116,7 +116,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
       Version head = store.head();
       var unused =
           schemaChange(last.asOf(head), head, new SchemaRetirement(store, true)).applyTo(seen);
-      var unusedToo = job.inputFunctions().after(Optional.of(last.asOf(head)), 0, head);
+      var unusedToo = job.inputFunctions().after(store, Optional.of(last.asOf(head)), 0, head);
     }
   }
 
@@ -139,7 +139,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
     Usage.require(
         !job.isOnHold() || rollout.waitsForApproval(),
         "No version reflects a batch yet, so there is nothing to compare. Nothing was deployed. Leave out --hold.");
-    var functions = job.inputFunctions().after(kept, rollout.number(), head);
+    var functions = job.inputFunctions().after(store, kept, rollout.number(), head);
     Map<String, String> inputs = new TreeMap<>(kept.map(Deployment::inputs).orElse(Map.of()));
     Map<String, String> markers =
         new TreeMap<>(kept.map(Deployment::deleteMarkers).orElse(Map.of()));

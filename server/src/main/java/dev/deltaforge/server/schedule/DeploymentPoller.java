@@ -1,5 +1,7 @@
 package dev.deltaforge.server.schedule;
 
+import dev.deltaforge.protocol.RunStatus;
+import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Daemons;
@@ -118,7 +120,12 @@ final class DeploymentPoller implements AutoCloseable {
 
   private void build() {
     try {
-      if (work.buildDeployment(reporter::building)) {
+      Progress progress = new Progress() {
+ @Override public void update(RunStatus status) { reporter.building(status); }
+
+ @Override public void paused() { reporter.building(null); }
+};
+if (work.buildDeployment(progress)) {
         onCutover.run();
       }
     } finally {

@@ -205,7 +205,7 @@ public record Mapper<T>(
     /** What the row of the fingerprints has of the last new record's result. It may be empty. */
     private final RowWriter resultHash = new RowWriter();
 
-    private final RowWriter earlyResult = new RowWriter();
+    
 
     private final FailedRecords failed = new FailedRecords(input(), name(), key);
     private final InputStore kept;
@@ -438,13 +438,7 @@ public record Mapper<T>(
 
     /** A record whose result is that of the one it replaces goes no further. */
     private void mapResult(RowWriter record, int keyEnd, RowWriter fields) {
-      // A full run trusts nothing, and so shows a function that is not pure.
-      boolean isKnown =
-          !context.shardInput().full()
-              && InputConfig.of(context).sampleEvery() == 0
-              && EarlyResults.take(
-                  InputConfig.of(context).resultKey(), record.bytes(), keyEnd, earlyResult);
-      RowWriter seen = isKnown ? earlyResult : reader.resultOf(fields);
+      RowWriter seen = reader.resultOf(fields);
       byte[] hash = reader.hashOf(record.bytes(), Partitions.PREFIX, keyEnd, seen);
       resultHash.truncate(0).writeBytes(hash, 0, hash.length);
       int start = keyEnd + PartLayout.FINGERPRINT;
