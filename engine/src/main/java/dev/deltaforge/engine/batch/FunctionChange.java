@@ -2,6 +2,7 @@ package dev.deltaforge.engine.batch;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * Drops an input's validators when a deployment changes its function, without a pass over them. A
@@ -18,15 +19,34 @@ public record FunctionChange(long deployment) {
   private static final long FETCHED_SINCE = 24;
 
   /**
-   * Returns a line's stamp as it is stored. An upsert's also says that it came since the change.
+   * Returns a line's stamp as it is stored. An upsert's also has a mark that it came since the
+   * change. While another function waits, a fetch is stored for both, and a revisit is for the live
+   * one alone.
    */
-  public Stamp stampOf(Stamp sent, boolean isUpsert) {
+  public Stamp stampOf(Stamp sent, PartLayout.Kind kind, FunctionChange waiting) {
+    boolean isUpsert = kind == PartLayout.Kind.UPSERT;
+    LongStream live = masked(sent, isUpsert);
+    return sent.withValidators(
+        (equals(waiting) || kind == PartLayout.Kind.TOUCH
+                ? live
+                : LongStream.concat(live, waiting.masked(sent, isUpsert)))
+            .toArray());
+  }
+
+  private LongStream masked(Stamp sent, boolean isUpsert) {
     long mask = mask();
-    long[] validators = new long[sent.validators().length + (isUpsert ? 1 : 0)];
-    Arrays.setAll(
-        validators,
-        i -> mask ^ (i < sent.validators().length ? sent.validators()[i] : FETCHED_SINCE));
-    return sent.withValidators(validators);
+    LongStream mark =
+        isUpsert && deployment > 0 ? LongStream.of(FETCHED_SINCE) : LongStream.empty();
+    return LongStream.concat(LongStream.of(sent.validators()), mark).map(it -> it ^ mask);
+  }
+
+  /** Returns whether a line's validator is only the mark of some change. */
+  static boolean isMark(long validator) {
+    return (validator & ((1 << KIND_BITS) - 1)) == FETCHED_SINCE;
+  }
+
+  static boolean areOnlyMarks(long[] validators) {
+    return validators.length == 0 || LongStream.of(validators).allMatch(FunctionChange::isMark);
   }
 
   /** Returns whether the key's record was sent by a line that came since the change. */
@@ -35,6 +55,6 @@ public record FunctionChange(long deployment) {
   }
 
   private long mask() {
-    return Hashing.xxh3_64().hashLongToLong(deployment) << KIND_BITS;
+    return deployment == 0 ? 0 : Hashing.xxh3_64().hashLongToLong(deployment) << KIND_BITS;
   }
 }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * Decides which of one key's lines count, given in the order of the log. These are all the rules,
@@ -20,6 +21,11 @@ import java.util.function.Consumer;
  *       stays.
  *   <li>A snapshot's lines compete only with each other. Afterwards the key has the greater of its
  *       earlier value and the snapshot's, unless the snapshot was confirmed or changed their kind.
+ *   <li>A snapshot dates its deletes by its newest line. A time dates every known key that the
+ *       snapshot lacks. A number may count for each key, so it dates only the records that the
+ *       snapshot deletes, and leaves a lesser line {@linkplain #isInDoubt in doubt}. Such a date
+ *       gives way to a later snapshot's line.
+ *   <li>A deleted key without a value leaves no trace.
  * </ul>
  *
  * <p>The key's validators are kept XORed with the fingerprint of the record that they came with, so
@@ -31,6 +37,9 @@ import java.util.function.Consumer;
  * <p>One instance serves key after key. For one thread.
  */
 public final class KeyOrder {
+  /** Among a deleted key's validators, says that its value is a snapshot's and no line's. */
+  private static final long LACKED = 0x4C61636B65640000L;
+
   private Stamp stamp = Stamp.NONE;
   private boolean hasRecord;
 
@@ -48,6 +57,7 @@ public final class KeyOrder {
   /** Within a snapshot, the value that the key has at least once that ends. */
   private Stamp floor = Stamp.NONE;
 
+  private boolean isFloorOfSnapshot;
   private boolean awaitsSnapshotLine;
 
   /** What becomes of a line. */
@@ -136,25 +146,58 @@ public final class KeyOrder {
     if (stamp.hasValue() && !event.spares(stamp)) {
       stamp =
           Stamp.NONE.withValidators(
-              Arrays.stream(stamp.validators()).filter(it -> it != record).toArray());
+              Arrays.stream(stamp.validators())
+                  .filter(it -> it != record && it != LACKED)
+                  .toArray());
     }
     if (event instanceof OrderEvent.SnapshotStart) {
       // A rollback's line before a snapshot may not be read.
       standIn = kept == standIn.kept() ? standIn : StandIn.NONE;
       floor = stamp;
+      isFloorOfSnapshot = isDatedBySnapshot();
       stamp = Stamp.NONE.withValidators(stamp.validators());
       awaitsSnapshotLine = true;
-    } else if (event instanceof OrderEvent.SnapshotEnd) {
-      if (!stamp.hasValue() || stamp.isOlderThan(floor)) {
+    } else if (event instanceof OrderEvent.SnapshotEnd end) {
+      if ((awaitsSnapshotLine || !isFloorOfSnapshot)
+          && (!stamp.hasValue() || stamp.isOlderThan(floor))) {
         stamp = floor.withValidators(stamp.validators());
       }
       if (awaitsSnapshotLine) {
         awaitsSnapshotLine = false;
-        hasRecord = false;
-        keep(0, StandIn.NONE);
-        stamp = stamp.hasValue() ? stamp : Stamp.NONE;
+        deleteAt(end.newest());
       }
     }
+  }
+
+  /** An input without an order keeps no key but those that a web archive has dated. */
+  private void deleteAt(Stamp date) {
+    boolean isKnown =
+        stamp.hasValue() ? hasRecord || date.isTime() : hasRecord && !date.isArchiveDate();
+    if (isKnown && date.hasValue() && !date.isOlderThan(stamp)) {
+      stamp =
+          date.withValidators(
+              LongStream.concat(validatorsBut(LACKED), LongStream.of(LACKED)).toArray());
+    }
+    hasRecord = false;
+    keep(0, StandIn.NONE);
+    stamp = stamp.hasValue() ? stamp : Stamp.NONE;
+  }
+
+  private LongStream validatorsBut(long unwanted) {
+    return LongStream.of(stamp.validators()).filter(it -> it != unwanted);
+  }
+
+  /** Returns whether the key's value is that of a snapshot which lacked it. */
+  public boolean isDatedBySnapshot() {
+    return stamp.hasValue() && has(LACKED);
+  }
+
+  /**
+   * Returns whether an upsert that is {@link Outcome#OLDER} may yet be new, as it is if the numbers
+   * count for each key. No such line may be accepted.
+   */
+  public boolean isInDoubt() {
+    return isDatedBySnapshot() && !stamp.isTime();
   }
 
   /** Takes the key's next line: what follows the key in a row of a part's index. */
@@ -166,23 +209,39 @@ public final class KeyOrder {
       return Outcome.OLDER;
     }
     PartLayout.Kind kind = PartLayout.kindOf(row, keyEnd, end);
-    Stamp value = line.hasValue() ? line : stamp;
     if (kind == PartLayout.Kind.TOUCH) {
       if (!matches(line)) {
         return Outcome.UNMATCHED;
       }
-      stamp = value.withValidators(stamp.validators());
+      stamp = (line.hasValue() ? line : stamp).withValidators(stamp.validators());
       return Outcome.TOUCHES;
+    }
+    if (has(LACKED) && (kind == PartLayout.Kind.UPSERT || line.hasValue())) {
+      stamp = (isInDoubt() ? Stamp.NONE : stamp).withValidators(validatorsBut(LACKED).toArray());
     }
     long before = record;
     awaitsSnapshotLine = false;
     hasRecord = kind == PartLayout.Kind.UPSERT;
     keep(hasRecord ? ByteBuffer.wrap(row).getLong(keyEnd) : 0, ofLine);
     if (!line.isEmpty()) {
-      boolean keepsValidators = record == before && line.validators().length == 0;
-      stamp = value.withValidators(keepsValidators ? stamp.validators() : boundToRecord(line));
+      stamp = (line.hasValue() ? line : stamp).withValidators(validatorsAfter(line, before));
+    } else if (!hasRecord && !stamp.hasValue()) {
+      stamp = Stamp.NONE;
     }
     return Outcome.WINS;
+  }
+
+  /** A line that names no fetch leaves the validators of an earlier one, whatever marks it has. */
+  private long[] validatorsAfter(Stamp line, long before) {
+    if (!FunctionChange.areOnlyMarks(line.validators()) || (line.hasValue() && record != before)) {
+      return boundToRecord(line);
+    }
+    return line.validators().length == 0
+        ? stamp.validators()
+        : LongStream.concat(
+                LongStream.of(stamp.validators()).filter(it -> !FunctionChange.isMark(it ^ before)),
+                LongStream.of(boundToRecord(line)))
+            .toArray();
   }
 
   /** Gives the key the value that its record holds, unless a revisit has given it a later date. */
@@ -203,8 +262,12 @@ public final class KeyOrder {
 
   /** Returns whether the key still has the record to which its value was tied. */
   public boolean isValueTiedToRecord() {
+    return has(record);
+  }
+
+  private boolean has(long wanted) {
     for (long validator : stamp.validators()) {
-      if (validator == record) {
+      if (validator == wanted) {
         return true;
       }
     }
@@ -224,6 +287,16 @@ public final class KeyOrder {
   /** Returns the validator that the key's record has in any case: half a fingerprint, as sent. */
   public long ownValidator() {
     return record;
+  }
+
+  /** Returns whether the key's record is another than its last line, which was noise. */
+  public boolean hasStandIn() {
+    return record != kept;
+  }
+
+  /** Returns whether the store keeps the very record of an upsert, given its row of the index. */
+  public boolean keeps(byte[] row, int keyEnd) {
+    return kept == ByteBuffer.wrap(row).getLong(keyEnd);
   }
 
   /** Within a snapshot, returns whether that has given the key a record. */

@@ -34,8 +34,11 @@ public sealed interface OrderEvent extends Serializable {
     }
   }
 
-  /** The snapshot that began last ends. */
-  record SnapshotEnd(int partsBefore) implements OrderEvent {
+  /**
+   * The snapshot that began last ends. Its {@link OrderNote#newestIn newest value} dates its
+   * deletes.
+   */
+  record SnapshotEnd(int partsBefore, Stamp newest) implements OrderEvent {
     @Override
     public boolean spares(Stamp value) {
       return true;
@@ -60,7 +63,8 @@ public sealed interface OrderEvent extends Serializable {
       }
       if (batch.snapshot()) {
         events.add(new SnapshotStart(parts, OrderNote.keptKinds(batch.content())));
-        events.add(new SnapshotEnd(parts + batch.parts().size()));
+        events.add(
+            new SnapshotEnd(parts + batch.parts().size(), OrderNote.newestIn(batch.content())));
       }
       parts += batch.parts().size();
     }

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.api.codec.RowWriter;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.Set;
@@ -22,6 +23,8 @@ public final class OrderNote {
   public static final String KEEPS_VALUES = "#values:kept#";
 
   private static final Pattern FIELD = Pattern.compile(DELIMITER + "([0-9a-f]+):");
+
+  private static final Pattern NEWEST = Pattern.compile("#newest:([0-9a-f]{32})#");
 
   private OrderNote() {}
 
@@ -56,5 +59,26 @@ public final class OrderNote {
     return mark.find()
         ? Optional.of(new String(HexFormat.of().parseHex(mark.group(1)), UTF_8))
         : Optional.empty();
+  }
+
+  /** Adds to a snapshot's content the value of its newest line, if that has one. */
+  public static String withNewest(String content, Stamp newest) {
+    if (!newest.hasValue()) {
+      return content;
+    }
+    RowWriter bytes = new RowWriter();
+    newest.withValidators().appendTo(bytes);
+    return content.replace(
+        KEEPS_VALUES, KEEPS_VALUES + "#newest:" + HexFormat.of().formatHex(bytes.toArray()) + "#");
+  }
+
+  /**
+   * Returns the value that dates a snapshot's deletes. Before format 9, and in a reset, none did.
+   */
+  public static Stamp newestIn(String content) {
+    Matcher note = NEWEST.matcher(content);
+    return note.find()
+        ? Stamp.read(HexFormat.of().parseHex(note.group(1)), 0, Stamp.VALUE_BYTES)
+        : Stamp.NONE;
   }
 }

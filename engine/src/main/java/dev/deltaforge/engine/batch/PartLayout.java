@@ -92,6 +92,12 @@ public final class PartLayout {
     return line.weight() < 0;
   }
 
+  /** Returns whether the row of the index that a cursor stands on is a noise marker. */
+  public static boolean isNoise(Cursor line, int keyEnd) {
+    return isMarker(line)
+        && !StandIn.in(stampOf(line.row(), keyEnd, line.length())).equals(StandIn.NONE);
+  }
+
   /** Makes {@code out} the start of a marker's record: its partition, key and fingerprint. */
   public static void routeMarker(Cursor marker, int partitions, RowWriter out) {
     out.truncate(0).writeFixed(0, Partitions.PREFIX);

@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.store.text.ScalarText;
+import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -25,7 +26,8 @@ import java.util.Objects;
  * value (4), the seconds or the number (8), and the validators (8 each). Part of the store's
  * format.
  */
-public final class Stamp {
+public final class Stamp implements Serializable {
+  private static final long serialVersionUID = 1;
   private static final int NUMBER = -1;
   private static final int NO_VALUE = -2;
   private static final int ANY_FIELD = 0;

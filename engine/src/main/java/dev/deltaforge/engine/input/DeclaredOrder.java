@@ -8,6 +8,7 @@ import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.OrderEvent;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
+import dev.deltaforge.engine.input.LiveFingerprints.Versions;
 import dev.deltaforge.engine.input.PendingInput.PendingOperations;
 import dev.deltaforge.engine.input.PendingInput.PendingOperations.Order;
 import dev.deltaforge.engine.operator.OperatorContext;
@@ -15,6 +16,7 @@ import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.store.StorageClock;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.blob.BlobFile;
@@ -35,11 +37,14 @@ import java.util.function.Function;
 /**
  * Adds one rule to {@link KeyOrder}, for an input that is ordered by a field of its records: a key
  * has at least the value that its record holds. A record that was accepted before the input had
- * this order gave its key no stamp, so the key's next line reads the value from its body. For one
- * thread.
+ * this order gave its key no stamp, so the key's next line reads the value from its body. As it
+ * knows where a key's records lie, it also compares them across schema versions. For one thread.
  */
 public final class DeclaredOrder {
-  private static final int KEPT = -1;
+  /** Where a record lies among the pending lines. */
+  private record Place(int part, int line) {
+    static final Place KEPT = new Place(-1, 0);
+  }
 
   private final Config config;
   private final SegmentReader reader;
@@ -51,13 +56,16 @@ public final class DeclaredOrder {
   private Bodies bodies;
 
   /**
-   * Where the records are that may hold values. All but the events is empty unless a pending batch
-   * was ordered by a field of the records.
+   * Where the records are that may hold values, or that a line may repeat in another schema
+   * version. Most of it is empty if no record will be read.
    *
    * @param events as {@link PendingOperations#orderEvents}
    * @param orders as {@link PendingOperations#orders}
-   * @param parts as {@link PendingInput#partsOfEarlierOrders}
+   * @param parts the first pending parts, as far as their records may be read
+   * @param versions those of the pending parts, unless no record can be in quarantine in another
+   *     one
    */
+  @SuppressWarnings("ArrayRecordComponent") // Configs are never compared.
   public record Config(
       InputLayout input,
       Schemas schemas,
@@ -66,34 +74,41 @@ public final class DeclaredOrder {
       List<Part> parts,
       BasisRecords bases,
       List<BlobFile> liveBlobs,
-      List<BlobFile> quarantinedBlobs)
+      List<BlobFile> quarantinedBlobs,
+      NavigableMap<Integer, Versions> versions,
+      byte[] secret)
       implements Serializable {
     public static Config of(
         Store store, InputLayout input, Schemas schemas, State state, PendingInput pending) {
       String name = input.name();
       var operations = pending.operations().getOrDefault(name, PendingOperations.EMPTY);
-      var orders = operations.orders();
-      List<String> fields = schemas.of(input).current().names();
-      if (orders.values().stream().map(Order::field).noneMatch(fields::contains)) {
-        return new Config(
-            input,
-            schemas,
-            operations.orderEvents(),
-            Collections.emptyNavigableMap(),
-            List.of(),
-            BasisRecords.NONE,
-            List.of(),
-            List.of());
-      }
+      InputSchema schema = schemas.of(input);
+      boolean holdsValues =
+          operations.orders().values().stream()
+              .map(Order::field)
+              .anyMatch(schema.current().names()::contains);
+      boolean compares =
+          schema.number() > 0
+              && (!operations.marks().isEmpty()
+                  || !state.segments(SetNames.quarantined(name)).isEmpty());
+      NavigableMap<Integer, Versions> versions =
+          Versions.in(compares ? pending.batches().getOrDefault(name, List.of()) : List.of());
+      List<Part> parts =
+          Versions.differIn(versions.values())
+              ? pending.allParts(name)
+              : holdsValues ? pending.partsOfEarlierOrders(name) : List.of();
+      State kept = holdsValues || compares ? state : State.EMPTY;
       return new Config(
           input,
           schemas,
           operations.orderEvents(),
-          orders,
-          pending.partsOfEarlierOrders(name),
-          BasisRecords.of(store, name, pending.partsOfEarlierOrders(name)),
-          state.blobFiles(SetNames.records(name)),
-          state.blobFiles(SetNames.quarantined(name)));
+          holdsValues ? operations.orders() : Collections.emptyNavigableMap(),
+          parts,
+          BasisRecords.of(store, name, parts),
+          kept.blobFiles(SetNames.records(name)),
+          kept.blobFiles(SetNames.quarantined(name)),
+          versions,
+          store.secret());
     }
 
     /**
@@ -125,7 +140,9 @@ public final class DeclaredOrder {
           parts,
           BasisRecords.of(store, name, parts),
           state.blobFiles(SetNames.records(name)),
-          state.blobFiles(SetNames.quarantined(name)));
+          state.blobFiles(SetNames.quarantined(name)),
+          Collections.emptyNavigableMap(),
+          store.secret());
     }
 
     /** Returns the share of the partitions from {@code first} to {@code last}. */
@@ -138,7 +155,9 @@ public final class DeclaredOrder {
           parts,
           bases.within(first, last),
           liveBlobs.stream().filter(file -> file.overlaps(first, last)).toList(),
-          quarantinedBlobs.stream().filter(file -> file.overlaps(first, last)).toList());
+          quarantinedBlobs.stream().filter(file -> file.overlaps(first, last)).toList(),
+          versions,
+          secret);
     }
   }
 
@@ -166,8 +185,12 @@ public final class DeclaredOrder {
   public final class Key {
     private final RowWriter routed;
     private final KeyOrder order;
-    private int winningPart = KEPT;
-    private int winningLine;
+    private Place winner = Place.KEPT;
+
+    /** Where the record is that the winner has replaced, or null if its last line was noise. */
+    private Place replaced;
+
+    private long replacedSent;
 
     /** Null unless it was supplied. */
     private Stamp winningValue;
@@ -213,11 +236,14 @@ public final class DeclaredOrder {
     /** As {@link KeyOrder#take}, and returns whether the line is now its key's. */
     public boolean wins(int part, int line, byte[] row, int keyEnd, int end) {
       advanceTo(part);
+      long sentBefore = order.ownValidator();
+      boolean wasNoise = order.hasStandIn();
       if (order.take(row, keyEnd, end) != KeyOrder.Outcome.WINS) {
         return false;
       }
-      winningPart = part;
-      winningLine = line;
+      replaced = wasNoise ? null : winner;
+      replacedSent = sentBefore;
+      winner = new Place(part, line);
       winningValue = null;
       if (appliesTo(part) && PartLayout.stampOf(row, keyEnd, end).hasValue()) {
         order.tieValueToRecord();
@@ -225,18 +251,52 @@ public final class DeclaredOrder {
       return true;
     }
 
+    /**
+     * Returns whether the upsert that has just won, after another, repeats that one in the fields
+     * of the live job. A damaged record is repeated by nothing but its own fingerprint.
+     */
+    public boolean repeatsLastLine() {
+      Map.Entry<Integer, Versions> versions = config.versions.floorEntry(winner.part);
+      return sent() == replacedSent
+          || (versions != null
+              && Damage.unlessDamaged(() -> repeatsIn(versions.getValue())).orElse(false));
+    }
+
+    private boolean repeatsIn(Versions versions) {
+      long line =
+          versions.stored() == versions.live() || order.hasStandIn()
+              ? sent()
+              : fingerprintOf(winner, versions.live());
+      // A part that is not listed has the version of this line, so its fingerprint has decided.
+      return line == replacedSent
+          || (replaced != null
+              && replaced.part < config.parts.size()
+              && line == fingerprintOf(replaced, versions.live()));
+    }
+
+    /**
+     * Returns the {@link LiveFingerprints#of fingerprint} of the record that the key began with.
+     */
+    public long fingerprintOfKept(int version) {
+      return fingerprintOf(Place.KEPT, version);
+    }
+
+    private long fingerprintOf(Place place, int version) {
+      return bodies().live.of(bodies().recordOf(routed, place), routed.length(), version);
+    }
+
     /** Reads the record, unless the key's stamp accounts for it. */
     private void takeValueOfRecord(Order now) {
       String field = now.field();
       if (!order.hasRecord()
-          || winningPart >= now.firstPart()
+          || winner.part >= now.firstPart()
           || (order.stamp().hasValueOf(field) && order.isValueTiedToRecord())) {
         return;
       }
       Stamp value =
           winningValue != null && field.equals(lastField())
               ? winningValue
-              : valueIn(bodies().recordOf(this), routed.length(), field);
+              : valueIn(bodies().recordOf(routed, winner), routed.length(), field);
       if (!value.isTime() || !value.time().isAfter(now.latest())) {
         order.adopt(value);
       }
@@ -267,26 +327,27 @@ public final class DeclaredOrder {
   /** Reads a key's record, whether that is pending, quarantined or live. */
   private final class Bodies {
     private final String input = config.input.name();
-    private final ZSetCursor live = sets.apply(SetNames.records(input));
+    private final LiveFingerprints live = new LiveFingerprints(schema, config.secret);
+    private final ZSetCursor current = sets.apply(SetNames.records(input));
     private final ZSetCursor quarantined = sets.apply(SetNames.quarantined(input));
     private final BlobReader liveBodies = readerOf(config.liveBlobs);
     private final BlobReader quarantinedBodies = readerOf(config.quarantinedBlobs);
     private final RecordDecoder decoder = new RecordDecoder(schema, schema.current(), schema.key());
     private final RowWriter record = new RowWriter();
 
-    RowWriter recordOf(Key key) {
-      int keyEnd = key.routed.length();
-      if (key.winningPart != KEPT) {
-        Part part = config.parts.get(key.winningPart);
+    RowWriter recordOf(RowWriter routed, Place place) {
+      int keyEnd = routed.length();
+      if (!place.equals(Place.KEPT)) {
+        Part part = config.parts.get(place.part);
         try (BodyReader lines =
             new BodyReader(
                 reader, part, config.input, config.schemas, config.bases.open(reader)::append)) {
-          lines.read(key.winningLine, OperatorContext.begin(record));
+          lines.read(place.line, OperatorContext.begin(record));
         }
-      } else if (quarantined.select(key.routed.bytes(), keyEnd).next()) {
+      } else if (quarantined.select(routed.bytes(), keyEnd).next()) {
         QuarantinedRow.readRecord(quarantined, quarantinedBodies, record);
-      } else if (live.select(key.routed.bytes(), keyEnd).next()) {
-        liveBodies.read(live.row(), live.length(), record);
+      } else if (current.select(routed.bytes(), keyEnd).next()) {
+        liveBodies.read(current.row(), current.length(), record);
       } else {
         throw OperatorFailures.belowZero();
       }

@@ -1,9 +1,13 @@
 package dev.deltaforge.engine.input;
 
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.OrderEvent;
+import dev.deltaforge.engine.batch.OrderNote;
+import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +18,8 @@ import java.util.Optional;
  * by release 0.3.0 restored values without their note.
  */
 public final class OrderSweep {
+  public static final long NO_DATE = Long.MIN_VALUE;
+
   private OrderSweep() {}
 
   record Swept(String field, String digest) {}
@@ -41,8 +47,35 @@ public final class OrderSweep {
       if (!fields.isEmpty() && hasStamps(input, state)) {
         state = noteOf(input).savedIn(state, swept(input, state, fields.get(fields.size() - 1)));
       }
+      long highest = highestDate(input, state, pending);
+      if (highest != NO_DATE) {
+        state = dateNoteOf(input).savedIn(state, highest);
+      }
     }
     return state;
+  }
+
+  /**
+   * Returns the highest number by which any snapshot has dated its deletes, or {@link #NO_DATE}.
+   * Only a lesser line can be {@linkplain KeyOrder#isInDoubt in doubt}.
+   */
+  public static long highestDate(String input, State state, PendingInput pending) {
+    return pending.batches().getOrDefault(input, List.of()).stream()
+        .filter(Batch::snapshot)
+        .mapToLong(it -> dateIn(it.content()))
+        .reduce(dateNoteOf(input).readFrom(state).orElse(NO_DATE), Math::max);
+  }
+
+  /**
+   * Returns the number that dates the deletes of a batch with this content, or {@link #NO_DATE}.
+   */
+  public static long dateIn(String content) {
+    Stamp newest = OrderNote.newestIn(content);
+    return newest.hasValue() && !newest.isTime() ? newest.number() : NO_DATE;
+  }
+
+  private static Note<Long> dateNoteOf(String input) {
+    return Note.lasting("snapshot-number/" + input, Codec.of(Long.class));
   }
 
   /** Returns the head's state with the notes of the values that a pending rollback restores. */

@@ -5,6 +5,8 @@ import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.store.Store;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Finds the schema for a new batch. Once the last deployed job has published a version, no older
@@ -67,6 +69,7 @@ public record BatchSchema(Store store, String job, Input<?> input) {
    */
   public static final class BatchContent {
     private static final char MARK = '@';
+    private static final Pattern LIVE = Pattern.compile("#live:([0-9]{1,9})#");
 
     private BatchContent() {}
 
@@ -77,6 +80,12 @@ public record BatchSchema(Store store, String job, Input<?> input) {
     /** Returns the text that {@link #inVersion} was given. */
     public static String textOf(String content) {
       return versionOf(content) == 0 ? content : content.substring(0, content.lastIndexOf(MARK));
+    }
+
+    /** Returns the version of the job that was live, which differs if another one was waiting. */
+    public static int liveVersionOf(String content) {
+      Matcher note = LIVE.matcher(content);
+      return note.find() ? Integer.parseInt(note.group(1)) : versionOf(content);
     }
 
     public static int versionOf(String content) {

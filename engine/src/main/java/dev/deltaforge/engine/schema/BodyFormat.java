@@ -47,7 +47,7 @@ public final class BodyFormat {
       Arrays.setAll(
           toOlder,
           i ->
-              schema.has(i)
+              schema.has(i) && !schema.isAbandonedBefore(i, schema.number())
                   ? Converter.between(
                       body, schema.bodyOf(schema.version(i)), Converter.ExtraFields.REFUSE)
                   : RETIRED);
@@ -77,6 +77,34 @@ public final class BodyFormat {
       }
       tag.write(toOlder.length, row.truncate(start));
       row.writeBytes(parsed.bytes(), 0, parsed.length());
+    }
+  }
+
+  /**
+   * Makes of a stored body the one that its line would have had in a given schema version. For one
+   * thread.
+   */
+  public static final class BodyProjector {
+    private final Shape fields;
+    private final BodyDecoder decoder;
+    private final BodyEncoder encoder;
+    private final RowWriter body = new RowWriter();
+
+    public BodyProjector(InputSchema schema, int version) {
+      fields = schema.bodyOf(schema.version(version));
+      decoder = new BodyDecoder(schema, schema.version(version));
+      encoder = new BodyEncoder(schema.asOf(version));
+    }
+
+    /** Returns it in a buffer that the next call reuses. */
+    public RowWriter project(byte[] row, int start, int end) {
+      decoder.decode(row, start, end, body.truncate(0));
+      RowReader in = new RowReader().reset(body.bytes(), 0);
+      fields.skip(in);
+      byte[] keyScales = Arrays.copyOfRange(body.bytes(), in.position(), body.length());
+      encoder.encode(body.truncate(in.position()), 0);
+      body.writeBytes(keyScales, 0, keyScales.length);
+      return body;
     }
   }
 
@@ -126,6 +154,12 @@ public final class BodyFormat {
       }
       Shape from = schema.bodyOf(schema.version(version));
       Shape to = schema.bodyOf(wanted);
+      int readAs = schema.readAs(version, wanted);
+      if (readAs != version) {
+        Shape live = schema.bodyOf(schema.version(readAs));
+        return Converter.between(from, live, Converter.ExtraFields.DROP)
+            .andThen(Converter.between(live, to, Converter.ExtraFields.DROP));
+      }
       return from.equals(to) ? null : Converter.between(from, to, Converter.ExtraFields.DROP);
     }
   }

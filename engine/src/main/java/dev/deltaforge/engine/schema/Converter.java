@@ -20,6 +20,15 @@ interface Converter {
    */
   boolean copy(byte[] source, RowReader in, RowWriter out);
 
+  /** Returns a converter that hands what this one makes to another. */
+  default Converter andThen(Converter next) {
+    RowWriter between = new RowWriter();
+    RowReader reader = new RowReader();
+    return (source, in, out) ->
+        copy(source, in, between.truncate(0))
+            && next.copy(between.bytes(), reader.reset(between.bytes(), 0), out);
+  }
+
   static Converter between(Shape from, Shape to, ExtraFields extra) {
     if (from.equals(to)) {
       return unchanged(from);

@@ -31,6 +31,9 @@ import java.util.stream.Stream;
  *     that job reads them rounded or without their scale
  * @param readers for each version in which two jobs' fields differ only in letter case, the schemas
  *     of its jobs, oldest first. Each matches a line's names as it would alone
+ * @param abandoned for each version that served a deployment which failed or was cancelled, the
+ *     version of the job that stayed live. It binds no later job, which reads its records as that
+ *     one did if it cannot read them whole
  */
 public record InputSchema(
     List<Shape.Struct> versions,
@@ -39,13 +42,15 @@ public record InputSchema(
     SchemaUsage usage,
     @JsonInclude(JsonInclude.Include.NON_NULL) String deleteMarker,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Shape.Struct> limits,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, List<Shape.Struct>> readers)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, List<Shape.Struct>> readers,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Integer> abandoned)
     implements Serializable {
   public InputSchema {
     // An older release saved no usage. Its writers make no claims, so none of its versions can go.
     usage = Objects.requireNonNullElse(usage, SchemaUsage.NONE.writtenIn(versions.size() - 1));
     limits = Objects.requireNonNullElse(limits, Map.of());
     readers = Objects.requireNonNullElse(readers, Map.of());
+    abandoned = Objects.requireNonNullElse(abandoned, Map.of());
   }
 
   /** Returns the schema of an input that has never changed. */
@@ -55,7 +60,14 @@ public record InputSchema(
 
   static InputSchema of(Shape.Struct shape, int keyFields) {
     return new InputSchema(
-        List.of(shape), keyFields, shape, SchemaUsage.OF_FIRST_VERSION, null, Map.of(), Map.of());
+        List.of(shape),
+        keyFields,
+        shape,
+        SchemaUsage.OF_FIRST_VERSION,
+        null,
+        Map.of(),
+        Map.of(),
+        Map.of());
   }
 
   /** Returns the schema of an input that a deployment adds, and that so has no batch yet. */
@@ -67,6 +79,7 @@ public record InputSchema(
         shape,
         SchemaUsage.NONE,
         input.deleteMarker(),
+        Map.of(),
         Map.of(),
         Map.of());
   }
@@ -116,7 +129,8 @@ public record InputSchema(
   public InputSchema asOf(int version) {
     Shape.Struct then = version(version);
     List<Shape.Struct> known = List.copyOf(versions.subList(0, version + 1));
-    return new InputSchema(known, keyFields, then, usage, deleteMarker, Map.of(), readers);
+    return new InputSchema(
+        known, keyFields, then, usage, deleteMarker, Map.of(), readers, abandoned);
   }
 
   /** Returns whether lines that were parsed in this version have all that is kept now. */
@@ -126,7 +140,35 @@ public record InputSchema(
 
   /** Returns whether lines that were parsed in one version have all that another keeps. */
   public boolean losesNothingIn(int version, int other) {
-    return SchemaEvolution.keepsAllOf(version(version), version(other));
+    int lasting = isAbandonedBefore(version, other) ? abandoned.get(version) : version;
+    return SchemaEvolution.keepsAllOf(version(lasting), version(other));
+  }
+
+  /** Returns the last version that has just the fields of the live job, or else the current one. */
+  public int versionOf(Shape.Struct live) {
+    return IntStream.range(0, versions.size())
+        .filter(it -> has(it) && versions.get(it).equals(live))
+        .max()
+        .orElse(number());
+  }
+
+  /** Returns whether a version was given up before new batches got the other one. */
+  boolean isAbandonedBefore(int version, int other) {
+    return version < other
+        && abandoned.containsKey(version)
+        && !abandoned.get(version).equals(abandoned.get(other));
+  }
+
+  /** Returns the version whose fields a job gets of a record in this one. */
+  int readAs(int version, Shape.Struct wanted) {
+    return abandoned.containsKey(version)
+            && SchemaEvolution.problem(limitOf(version), wanted, "").isPresent()
+        ? abandoned.get(version)
+        : version;
+  }
+
+  private boolean bindsJobs(int version) {
+    return has(version) && !abandoned.containsKey(version);
   }
 
   /** Returns whether a job that declares this input can read all versions. */
@@ -157,7 +199,7 @@ public record InputSchema(
   /** Says why a job that declares this input could not read all versions, if it could not. */
   Optional<String> problemWith(Input<?> input) {
     return IntStream.range(0, versions.size())
-        .filter(this::has)
+        .filter(this::bindsJobs)
         .mapToObj(this::limitOf)
         .flatMap(
             kept ->
@@ -177,7 +219,7 @@ public record InputSchema(
         .or(
             () ->
                 IntStream.range(0, versions.size())
-                    .filter(it -> has(it) && !deployed.equals(input.shape()))
+                    .filter(it -> bindsJobs(it) && !deployed.equals(input.shape()))
                     .mapToObj(versions::get)
                     .flatMap(
                         kept ->
@@ -208,7 +250,7 @@ public record InputSchema(
   InputSchema retiringUnwritten(Shape.Struct live) {
     int previous = lastBefore(number());
     boolean isSpare =
-        number() > usage.written()
+        mayRetireCurrent()
             && previous >= 0
             && !(current().equals(live) && currentReaders().size() == 1)
             && SchemaEvolution.hasAllFields(versions.get(previous), live);
@@ -222,7 +264,7 @@ public record InputSchema(
   InputSchema retiringCutoverFor(Input<?> input, Shape.Struct live) {
     int previous = lastBefore(number());
     boolean isSpare =
-        number() > usage.written()
+        mayRetireCurrent()
             && previous >= 0
             && SchemaEvolution.keepsAllOf(versions.get(previous), live);
     return isSpare
@@ -234,27 +276,63 @@ public record InputSchema(
 
   /** As {@link #retiringUnwritten}, if no live job reads the input. It may leave no version. */
   InputSchema retiringAllUnwritten() {
-    if (number() <= usage.written()) {
+    if (!mayRetireCurrent()) {
       return this;
     }
     int previous = lastBefore(number());
     return retiringCurrent(previous < 0 ? deployed : versions.get(previous)).retiringAllUnwritten();
   }
 
+  /**
+   * Returns the schema under which new batches suit the live job alone, as if no other had come.
+   */
+  InputSchema abandoningAllBut(Shape.Struct live) {
+    int own = versionOf(live);
+    if (own < 0
+        || !versions.get(own).equals(live)
+        || !SchemaEvolution.hasAllFields(current(), live)) {
+      return this;
+    }
+    Map<Integer, Integer> all = new TreeMap<>(abandoned);
+    IntStream.rangeClosed(own + 1, number()).filter(this::has).forEach(it -> all.put(it, own));
+    return new InputSchema(versions, keyFields, live, usage, deleteMarker, limits, readers, all)
+        .afterCutover();
+  }
+
+  /** New batches never return to an abandoned version. */
+  private boolean mayRetireCurrent() {
+    return number() > usage.written() && !abandoned.containsKey(lastBefore(number()));
+  }
+
   /** Starts again with the next number, once all versions are retired. */
   InputSchema restartedAs(Input<?> input) {
     List<Shape.Struct> all = Stream.concat(versions.stream(), Stream.of(input.shape())).toList();
     return new InputSchema(
-        all, input.keyFields(), input.shape(), usage, input.deleteMarker(), limits, readers);
+        all,
+        input.keyFields(),
+        input.shape(),
+        usage,
+        input.deleteMarker(),
+        limits,
+        readers,
+        abandoned);
   }
 
   InputSchema with(SchemaUsage other) {
-    return new InputSchema(versions, keyFields, deployed, other, deleteMarker, limits, readers);
+    return new InputSchema(
+        versions, keyFields, deployed, other, deleteMarker, limits, readers, abandoned);
   }
 
   private InputSchema retiringCurrent(Shape.Struct declared) {
     return new InputSchema(
-        versions, keyFields, declared, usage.retiring(number()), deleteMarker, limits, readers);
+        versions,
+        keyFields,
+        declared,
+        usage.retiring(number()),
+        deleteMarker,
+        limits,
+        readers,
+        abandoned);
   }
 
   /** Returns the last version before this one that is not retired, or -1. */
@@ -293,7 +371,14 @@ public record InputSchema(
       all.add(next);
     }
     return new InputSchema(
-        List.copyOf(all), keyFields, declared, usage, deleteMarker, allLimits, allReaders);
+        List.copyOf(all),
+        keyFields,
+        declared,
+        usage,
+        deleteMarker,
+        allLimits,
+        allReaders,
+        abandoned);
   }
 
   /**

@@ -56,7 +56,9 @@ public record SchemaRetirement(Store store, boolean isPreview) {
       if (schema == null) {
         continue;
       } else if (hasFailed) {
-        schema = retire(input.name(), schema, it -> it.retiringUnwritten(input.shape()));
+        schema =
+            retire(input.name(), schema, it -> it.retiringUnwritten(input.shape()))
+                .abandoningAllBut(input.shape());
       }
       // A job that was cancelled just as it was published is live, and needs its fields back.
       boolean isServed =

@@ -22,39 +22,47 @@ import java.util.function.Consumer;
  * of the {@linkplain FetchShape whole fetch}.
  */
 public final class FetchFields {
-  public static final FetchFields PAGES = new FetchFields(false, false, List.of());
+  private static final Shape.Struct NOTHING = new Shape.Struct(List.of());
+  public static final FetchFields PAGES = new FetchFields(false, NOTHING, NOTHING);
 
   private final boolean isWhole;
-  private final boolean hasBody;
+  private final boolean needsBody;
+  private final boolean keepsBody;
+  private final List<Shape.Field> liveHeaders;
   private final List<Shape.Field> headers;
 
-  private FetchFields(boolean isWhole, boolean hasBody, List<Shape.Field> headers) {
+  private FetchFields(boolean isWhole, Shape.Struct live, Shape.Struct kept) {
     this.isWhole = isWhole;
-    this.hasBody = hasBody;
-    this.headers = headers;
+    needsBody = live.names().contains(FetchShape.BODY);
+    keepsBody = kept.names().contains(FetchShape.BODY);
+    liveHeaders = FetchShape.headersOf(live);
+    headers = FetchShape.headersOf(kept);
   }
 
   /**
    * Throws if the input asks for whole fetches, and has a field that could not take every one.
    *
-   * @param live the input's record in the live job, which decides what becomes a delete
+   * @param declared the input's record in the live job, which decides what becomes a delete
+   * @param live the fields of the job that is live as the batch is accepted, which decide what has
+   *     failed and what a revisit must repeat
    * @param kept the fields that are stored, which are also those of a job that waits
    */
-  public static FetchFields of(Shape.Struct live, Shape.Struct kept, Consumer<String> warnings)
+  public static FetchFields of(
+      Shape.Struct declared, Shape.Struct live, Shape.Struct kept, Consumer<String> warnings)
       throws IOException {
-    if (!FetchShape.isDeclaredBy(live)) {
-      if (live.names().contains(FetchShape.STATUS)) {
+    if (!FetchShape.isDeclaredBy(declared)) {
+      if (declared.names().contains(FetchShape.STATUS)) {
         warnings.accept(
             "gave only its pages, with no status. To get each fetch, declare the input by Input.fetches");
       }
       return PAGES;
     }
-    Optional<String> problem = FetchShape.problemWith(live).or(() -> FetchShape.problemWith(kept));
+    Optional<String> problem =
+        FetchShape.problemWith(declared).or(() -> FetchShape.problemWith(kept));
     if (problem.isPresent()) {
       throw new IOException("the input takes whole fetches, and its record " + problem.get());
     }
-    return new FetchFields(
-        true, kept.names().contains(FetchShape.BODY), FetchShape.headersOf(kept));
+    return new FetchFields(true, live, kept);
   }
 
   /** Returns whether an answer that is no page gives a record, and not a delete. */
@@ -62,9 +70,14 @@ public final class FetchFields {
     return isWhole;
   }
 
-  /** Returns whether the body of every answer is wanted. */
-  boolean hasBody() {
-    return hasBody;
+  /** Returns whether an answer has failed if its body cannot be read. */
+  boolean needsBody() {
+    return needsBody;
+  }
+
+  /** Returns whether the body of every answer is stored, if only for a job that waits. */
+  boolean keepsBody() {
+    return keepsBody;
   }
 
   /** Returns the record of a definite answer. The reader of lines drops undeclared fields. */
@@ -80,7 +93,7 @@ public final class FetchFields {
     if (answer.html() != null) {
       fields.add(NamedValue.ofText(FetchShape.HTML, answer.html()));
     }
-    if (hasBody) {
+    if (keepsBody && answer.body() != null) {
       fields.add(NamedValue.ofText(FetchShape.BODY, Base64.getEncoder().encode(answer.body())));
     }
     return fields;
@@ -99,7 +112,7 @@ public final class FetchFields {
   /** Returns the declared headers that the answer has, or an empty string if it has none. */
   String headerTextOf(Head head) {
     StringBuilder text = new StringBuilder();
-    headers.stream()
+    liveHeaders.stream()
         .map(Shape.Field::name)
         .sorted()
         .forEach(name -> valuesOf(head, name).forEach(it -> text.append("\n" + name + ":" + it)));

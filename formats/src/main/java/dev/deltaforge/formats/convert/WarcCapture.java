@@ -188,8 +188,14 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
         return new WarcCapture(Kind.FAILED, detour.get(), head);
       } else if (isPage ? status != 200 : status == 206 && wanted.isWhole()) {
         return failed("status " + status);
-      } else if (!isPage && !wanted.hasBody()) {
-        return new WarcCapture(Kind.GONE, "", head);
+      } else if (!isPage && !wanted.needsBody()) {
+        boolean keepsBody = wanted.keepsBody() && !isRevisit;
+        return new WarcCapture(
+            Kind.GONE,
+            "",
+            head,
+            null,
+            keepsBody ? bodyIfWhole(record, block, head, outgrow) : null);
       } else if (isRevisit) {
         return revisit(head);
       } else if (type.isEmpty() && block.length < record.body().size()) {
@@ -224,7 +230,8 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
       } else if (html.length > body.length && body.length > FieldChunker.LARGE_RECORD) {
         outgrow.accept(html.length);
       }
-      WarcCapture page = new WarcCapture(Kind.PAGE, "", head, html, wanted.hasBody() ? body : null);
+      WarcCapture page =
+          new WarcCapture(Kind.PAGE, "", head, html, wanted.keepsBody() ? body : null);
       return doubt.map(WarcCapture::failed).orElse(page);
     } catch (DeltaForgeException ours) {
       // A timeout in waiting for memory is no fault of the page, which must not be skipped.
@@ -250,6 +257,29 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
     }
   }
 
+  /** Returns null in place of a failure, since only a job that waits has asked for this body. */
+  private static byte[] bodyIfWhole(
+      WarcRecord record, byte[] block, Head head, LongConsumer outgrow) throws IOException {
+    if (block.length < record.body().size()
+        || block.length > LARGEST_RESPONSE
+        || isPartial(record.headers())) {
+      return null;
+    }
+    try {
+      byte[] body = bodyOf(block, head, isCapped(record.headers()), outgrow);
+      return head.status() == 200
+              && new HttpBody(block, head.end(), head.headers(), false)
+                  .doubt(body.length)
+                  .isPresent()
+          ? null
+          : body;
+    } catch (DeltaForgeException ours) {
+      throw ours;
+    } catch (IOException | RuntimeException | StackOverflowError e) {
+      return null;
+    }
+  }
+
   /**
    * Reads one byte more than a response may have, at most. Of a large one that is not wanted, such
    * as a video, or that says it is too large, it reads only the start.
@@ -262,7 +292,7 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
       byte[] start = body.readNBytes(FieldChunker.LARGE_RECORD);
       if (start.length < FieldChunker.LARGE_RECORD
           || size > LARGEST_RESPONSE
-          || !(wanted.hasBody() || startsPage(record, start))) {
+          || !(wanted.needsBody() || isWanted(record, start, wanted))) {
         return start;
       }
       outgrow.accept(size);
@@ -292,10 +322,12 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
   }
 
   /** Unless this holds, the header alone decides what becomes of a response. */
-  private static boolean startsPage(WarcRecord record, byte[] start) {
+  private static boolean isWanted(WarcRecord record, byte[] start, FetchFields wanted) {
     try {
       Head head = Head.of(record, start);
-      return head.status() == 200 && HTML.contains(mediaType(head.headers()));
+      String type = mediaType(head.headers());
+      return (head.status() == 200 && HTML.contains(type))
+          || (wanted.keepsBody() && hasNoPage(head.status(), type));
     } catch (IOException | RuntimeException garbled) {
       return false;
     }

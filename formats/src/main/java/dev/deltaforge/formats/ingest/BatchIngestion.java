@@ -1,10 +1,12 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.batch.OrderNote;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.engine.schema.Schemas;
@@ -15,6 +17,7 @@ import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.FileKeys.FileKey;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.parse.ParsedFile;
+import dev.deltaforge.formats.parse.Parser.LiveJob;
 import dev.deltaforge.formats.parse.Parser.OtherJob;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
 import dev.deltaforge.formats.source.FileSource;
@@ -65,6 +68,7 @@ record BatchIngestion(
     Upload upload,
     RevisitGuard revisits,
     InputFunction function,
+    LiveJob live,
     FunctionFence fence)
     implements AutoCloseable {
 
@@ -93,6 +97,7 @@ record BatchIngestion(
         store.upload(attempt),
         new RevisitGuard(new InputKeys(store, input.name(), schema.key()), owners),
         jobs.function(),
+        jobs.liveIn(schema),
         fence);
   }
 
@@ -108,6 +113,8 @@ record BatchIngestion(
     // The id may be a quarantine's, which has no version.
     int version = new RepeatedBatch(first).schemaVersion();
     InputSchema then = now.has(version) ? now.asOf(version) : now;
+    int live = now.has(version) ? BatchContent.liveVersionOf(first.content()) : now.number();
+    long since = InputFunction.of(job, input.name()).since();
     return new BatchIngestion(
         store,
         job,
@@ -120,7 +127,8 @@ record BatchIngestion(
         !now.losesNothingIn(then.number()),
         store.upload(),
         new RevisitGuard(new InputKeys(store, input.name(), then.key()), owners),
-        new InputFunction(0, InputFunction.of(job, input.name()).since()),
+        new InputFunction(0, since),
+        new LiveJob(live, since, since),
         null);
   }
 
@@ -140,6 +148,7 @@ record BatchIngestion(
         shared,
         revisits,
         function,
+        live,
         fence);
   }
 
@@ -177,7 +186,7 @@ record BatchIngestion(
         isRepeat()
             ? new RepeatedBatch(earlier.orElseThrow()).reading()
             : isSnapshot() ? Reading.NEW_SNAPSHOT : Reading.NEW,
-        function.since());
+        live);
   }
 
   List<StagedBatch> staged(List<ParsedFile> parsed, List<FileSource> files) {
@@ -218,10 +227,7 @@ record BatchIngestion(
    * @param ifStale the code of a refusal after which the files must be read again
    */
   Supplier<Batch> guard(
-      List<StagedBatch> files,
-      OrderKinds orderKinds,
-      Consumer<StagedBatch> check,
-      ErrorCode ifStale) {
+      List<StagedBatch> files, Guards guards, Consumer<StagedBatch> check, ErrorCode ifStale) {
     if (isRepeat()) {
       return () -> repeated(files);
     }
@@ -232,16 +238,21 @@ record BatchIngestion(
     }
     ParsedFile lines = ParsedFile.join(files.stream().map(StagedBatch::lines).toList());
     fence.of(input.name(), files, ifStale).ifPresent(upload::require);
+    var keys = new InputKeys(store, input.name(), schema.key());
     if (Part.noiseIn(lines.parts()) > 0) {
-      var keys = new InputKeys(store, input.name(), schema.key());
-      upload.require(new RedactionGuard(keys, lines.parts(), submission.noise(), ifStale));
+      upload.require(
+          new RedactionGuard(keys, guards.removals(), lines.parts(), submission, ifStale));
     }
-    upload.require(orderKinds.guard(input, lines, isSnapshot()));
+    upload.require(guards.orderKinds().guard(input, lines, isSnapshot()));
+    if (!isSnapshot()) {
+      upload.require(
+          guards.losingLines().guard(keys, lines, submission.noise() == Submission.Noise.EXACT));
+    }
     // A repeat deletes nothing, and must not be told that it was refused.
-    if (isSnapshot() && store.acceptedAs(submission.id()).isEmpty()) {
-      lines.gaps().checkNoneUnchanged();
-      guardSnapshot(files, lines);
-    }
+    Stamp newest =
+        isSnapshot() && store.acceptedAs(submission.id()).isEmpty()
+            ? guardSnapshot(files, lines)
+            : Stamp.NONE;
     List<Part> parts = partsOf(lines);
     if (hasRevisits(lines)
         && submission.kind() == Kind.CHANGES
@@ -251,15 +262,18 @@ record BatchIngestion(
     // Before any file leaves the inbox.
     upload.checkNotRefused();
     Duration lag = clockLagFor(lines);
-    return () -> batch(lines, parts, checkSchemas(files, check), lag);
+    return () -> batch(lines, parts, checkSchemas(files, check), lag, newest);
   }
 
-  private void guardSnapshot(List<StagedBatch> files, ParsedFile lines) {
+  /** Returns the value that is to date its deletes, if any. */
+  private Stamp guardSnapshot(List<StagedBatch> files, ParsedFile lines) {
+    lines.gaps().checkNoneUnchanged();
     Kind kind = submission.kind();
     if (kind.isConfirmed() && !SnapshotGuard.checksOrder(kind, lines)) {
-      return;
+      return Stamp.NONE;
     }
-    SnapshotGuard guard = new SnapshotGuard(store, input, lines, kind, upload);
+    SnapshotGuard guard =
+        new SnapshotGuard(store, input, live.schemaVersion(), lines, kind, upload);
     if (!kind.isConfirmed()) {
       guard.refuseTogether(
           lines.gaps()::checkNoneFailed,
@@ -270,6 +284,7 @@ record BatchIngestion(
                   .forEach(BatchFiles::checkNoPartialExport));
     }
     upload.require(guard);
+    return guard.newest();
   }
 
   /**
@@ -294,15 +309,19 @@ record BatchIngestion(
         : lines.parts();
   }
 
-  private Batch batch(ParsedFile lines, List<Part> parts, int version, Duration lag) {
+  private Batch batch(ParsedFile lines, List<Part> parts, int version, Duration lag, Stamp newest) {
     if (!SchemaRetirement.claim(store, input.name(), version, upload.number())) {
       throw retired(version);
+    }
+    String content = RepeatedBatch.contentOf(lines, input, submission.kind(), version);
+    if (live.schemaVersion() < version) {
+      content =
+          ContentNotes.with(content, ContentNotes.LIVE, Integer.toString(live.schemaVersion()));
     }
     return new Batch(
         submission.id(),
         input.name(),
-        RedactionGuard.noted(
-            RepeatedBatch.contentOf(lines, input, submission.kind(), version), submission.noise()),
+        RedactionGuard.noted(OrderNote.withNewest(content, newest), submission.noise()),
         isSnapshot(),
         Instant.now().plus(lag),
         parts);

@@ -125,7 +125,7 @@ record FileSubmission(
         throw new Overtaken("A deployment", id, null);
       }
       StagedAcceptance.noteLines(keys, staged);
-      Batch read = ingestion.batch(staged, ingest.orderKinds(), any -> {}, ErrorCode.UNAVAILABLE);
+      Batch read = ingestion.batch(staged, ingest.guards(), any -> {}, ErrorCode.UNAVAILABLE);
       Batch noted = isRepeat || inbox.paths().isEmpty() ? read : noted(read, inbox);
       isRead = true;
       return ingestion.submitted(ingestion.accept(noted, inbox::takeOver), staged);

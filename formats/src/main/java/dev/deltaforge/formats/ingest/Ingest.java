@@ -9,6 +9,7 @@ import dev.deltaforge.engine.watch.Retirement;
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.FileKeys.FileKey;
 import dev.deltaforge.formats.ingest.FileKeys.KeyedStream;
 import dev.deltaforge.formats.ingest.InboxClaim.Asker;
@@ -80,7 +81,7 @@ public final class Ingest implements AutoCloseable {
   private final HelperThreads helperThreads;
   private final BufferPool buffers;
   private final UploadAdmission admission;
-  private final OrderKinds orderKinds;
+  private final Guards guards;
   private final MarkerContext markings;
   private volatile Supplier<List<ParseCall.Target>> ingestProcesses = List::of;
   private volatile Supplier<List<NoiseCall.Target>> functionCallers = List::of;
@@ -110,7 +111,7 @@ public final class Ingest implements AutoCloseable {
     long heap = Runtime.getRuntime().maxMemory();
     this.store = store;
     ingestions = new Ingestions(store, job, knownJob, outgoingJob, formerInputs);
-    orderKinds = new OrderKinds(store);
+    guards = new Guards(store);
     markings =
         new MarkerContext(store, input -> knownJob.get().input(Optional.of(input)).keyShape());
     helperThreads = new HelperThreads(threads);
@@ -218,7 +219,7 @@ public final class Ingest implements AutoCloseable {
           Batch batch =
               ingestion.batch(
                   staged,
-                  orderKinds,
+                  guards,
                   file -> checks.run(file, ErrorCode.UNAVAILABLE),
                   ErrorCode.UNAVAILABLE);
           if (condition != Precondition.NONE) {
@@ -227,7 +228,15 @@ public final class Ingest implements AutoCloseable {
           return ingestion.submitted(
               ingestion.accept(whenRead.apply(batch, parsed), ingestion.upload()::accept), staged);
         };
-    return runOnce(submission, work);
+    try {
+      return runOnce(submission, work);
+    } catch (SendAgainException e) {
+      // A source's next try has another id, and would be refused for the same noise.
+      if (!guards.removals().hasRefused(submission.id())) {
+        throw e;
+      }
+      return runOnce(submission, work);
+    }
   }
 
   /** Reads a source's files as {@link #submitOnce} would, and keeps nothing of them. */
@@ -280,11 +289,11 @@ public final class Ingest implements AutoCloseable {
   }
 
   StagedAcceptance acceptance() {
-    return new StagedAcceptance(store, ingestions, orderKinds);
+    return new StagedAcceptance(store, ingestions, guards);
   }
 
-  OrderKinds orderKinds() {
-    return orderKinds;
+  Guards guards() {
+    return guards;
   }
 
   Ingestions ingestions() {
@@ -398,10 +407,21 @@ public final class Ingest implements AutoCloseable {
   }
 
   /** Returns the function under which a batch's noise is ignored, if it exists. */
-  private static InputFunction functionOf(BatchIngestion ingestion) {
+  private InputFunction functionOf(BatchIngestion ingestion) {
     return ingestion.submission().noise() == Noise.IGNORED
+            && !(ingestion.function().exists()
+                && Removals.includes(wholeLinesFor(ingestion), ingestion.input().name()))
         ? ingestion.function()
         : InputFunction.NONE;
+  }
+
+  /** Only the process that accepts a batch follows the log, so any other goes by its word. */
+  List<String> wholeLinesFor(BatchIngestion ingestion) {
+    return ingestion
+        .upload()
+        .outlook()
+        .map(UploadContext::wholeLines)
+        .orElseGet(() -> guards.removals().wholeLinesFor(ingestion.submission().id()));
   }
 
   /** Parses files in this process. */

@@ -5,13 +5,14 @@ import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.BatchSchema;
+import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.formats.convert.CsvDeclarations;
 import dev.deltaforge.formats.json.InputChecks;
 import dev.deltaforge.formats.json.UnknownCheck;
+import dev.deltaforge.formats.parse.Parser.LiveJob;
 import dev.deltaforge.formats.parse.Parser.OtherJob;
 import dev.deltaforge.store.Store;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * The jobs that have a say in an input's new lines.
@@ -54,10 +55,16 @@ public record InputJobs(String name, JobCode reader, Optional<JobCode> other, Jo
 
   /** Returns the function of all these jobs. It does not exist while a deployment changes it. */
   InputFunction function() {
-    InputFunction last = InputFunction.of(newest, name);
-    return Stream.concat(Stream.of(reader), other.stream())
-            .allMatch(job -> InputFunction.of(job, name).equals(last))
-        ? last
-        : new InputFunction(0, last.since());
+    InputFunction live = InputFunction.of(reader, name);
+    return other.stream().allMatch(job -> InputFunction.of(job, name).equals(live))
+        ? live
+        : new InputFunction(0, live.since());
+  }
+
+  LiveJob liveIn(InputSchema schema) {
+    return new LiveJob(
+        schema.versionOf(input().shape()),
+        function().since(),
+        InputFunction.of(newest, name).since());
   }
 }

@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.batch.KeyOrder;
+import dev.deltaforge.engine.batch.OrderEvent;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
 import dev.deltaforge.store.Store;
@@ -62,6 +63,34 @@ record InputKeys(Store store, String input, Shape.Struct shape) {
         orderOf.apply(values.next()).start(saved);
       }
     }
+  }
+
+  /** Brings the order of each of these keys to the end of the pending batches. */
+  <T> void replay(
+      Contents before,
+      Map<ByteBuffer, T> keys,
+      Function<T, KeyOrder> orderOf,
+      KeptKeys.Owners owners) {
+    start(before.state(), keys, orderOf, owners);
+    KeyFilter filter = KeyFilter.ofKeys(this, keys.keySet());
+    List<OrderEvent> events = before.operations().orderEvents();
+    for (int i = 0; i < before.lines().size(); i++) {
+      int part = i;
+      if (part < before.operations().supersededParts()
+          && !before.operations().stampedParts().get(part)) {
+        continue;
+      }
+      forEachLine(
+          filter.select(List.of(before.lines().get(part))),
+          (line, keyEnd) -> {
+            T known = keys.get(keyOf(line, HEADER, keyEnd));
+            if (known != null) {
+              orderOf.apply(known).advanceTo(part, events);
+              var unused = orderOf.apply(known).take(line.row(), keyEnd, line.length());
+            }
+          });
+    }
+    keys.values().forEach(it -> orderOf.apply(it).advanceTo(before.lines().size(), events));
   }
 
   /** Returns the same values by the start of their keys' saved rows. Each key fills its array. */

@@ -64,12 +64,12 @@ final class JointIngestion implements AutoCloseable {
    */
   Batch batch(
       List<List<StagedBatch>> files,
-      OrderKinds orderKinds,
+      Guards guards,
       Consumer<StagedBatch> check,
       ErrorCode ifStale) {
     List<Supplier<Batch>> guarded =
         IntStream.range(0, shares.size())
-            .mapToObj(i -> shares.get(i).guard(files.get(i), orderKinds, check, ifStale))
+            .mapToObj(i -> shares.get(i).guard(files.get(i), guards, check, ifStale))
             .toList();
     return Batch.joining(guarded.stream().map(Supplier::get).toList());
   }

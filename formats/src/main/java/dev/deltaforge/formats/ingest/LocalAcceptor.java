@@ -52,7 +52,8 @@ public final class LocalAcceptor implements Acceptor {
 
   @Override
   public Ticket begin(String id) {
-    UploadContext outlook = store.outlook(id);
+    UploadContext outlook =
+        store.outlook(id).withWholeLines(ingest.guards().removals().wholeLinesFor(id));
     var ended = new CompletableFuture<Void>();
     underWay.put(outlook.upload(), new UnderWay(id, ended));
     count.accept(1);

@@ -9,7 +9,9 @@ import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
+import dev.deltaforge.engine.input.BasisRecords;
 import dev.deltaforge.engine.input.DeclaredOrder;
+import dev.deltaforge.engine.input.LiveFingerprints;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.OperatorContext;
@@ -17,6 +19,7 @@ import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.shuffle.ExternalSort;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.BatchRefusedException;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Store;
@@ -27,12 +30,15 @@ import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -44,6 +50,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Only a key that is newer than the snapshot's oldest line can be undone, and after a fresh
  * crawl there is none. Otherwise all lines are sorted by key, and each key is judged in turn.
+ * Records are compared by their fingerprints. Only if that finds any, and the input has had other
+ * fields, are they compared again in those of the live job.
  */
 final class NewerRecords {
   /** Beyond this, to read the lines that came meanwhile would hold up other batches. */
@@ -52,6 +60,7 @@ final class NewerRecords {
   private final InputKeys keys;
   private final InputLayout input;
   private final String field;
+  private final int liveVersion;
   private final List<Part> snapshot;
   private final long sortBytes;
 
@@ -63,7 +72,18 @@ final class NewerRecords {
   /** Whether the last check found any key newer than the snapshot's oldest line. */
   private boolean hasNewerKeys;
 
-  NewerRecords(Store store, Input<?> input, List<Part> snapshot, long sortBytes) {
+  /**
+   * Sorted, and from the last check as far as there is room: the fingerprint that the snapshot
+   * gives each key, and the hash of each key whose record it repeats. A refetch of such a record
+   * cannot be undone.
+   */
+  private long[] repeats = {};
+
+  /** Whether a line since then may have given its key another record than the snapshot does. */
+  private boolean hasLateChange;
+
+  NewerRecords(Store store, Input<?> input, int liveVersion, List<Part> snapshot, long sortBytes) {
+    this.liveVersion = liveVersion;
     this.keys = new InputKeys(store, input.name(), input.keyShape());
     this.input = InputLayout.of(input);
     this.field = input.orderField().orElse("");
@@ -82,10 +102,32 @@ final class NewerRecords {
 
   /** Throws if the snapshot would undo anything of a state and the lines that apply to it. */
   void check(State state, PendingInput pending) {
+    Schemas schemas = Schemas.in(keys.store());
+    Optional<BatchRefusedException> refusal =
+        refusalBy(state, pending, schemas, /* comparesFields= */ false);
+    if (refusal.isPresent()
+        && schemas.of(input).number() > 0
+        && schemas.of(input).has(liveVersion)) {
+      refusal = refusalBy(state, pending, schemas, /* comparesFields= */ true);
+    }
+    if (refusal.isPresent()) {
+      // The refusal goes to a writer, who may not see the kept input.
+      LoggerFactory.getLogger(NewerRecords.class).warn("{}", refusal.get().getCause().getMessage());
+      throw refusal.get();
+    }
+  }
+
+  private Optional<BatchRefusedException> refusalBy(
+      State state, PendingInput pending, Schemas schemas, boolean comparesFields) {
     try (SegmentReader reader = new SegmentReader(keys.store().storage());
         ExternalSort sort = new ExternalSort(keys.store().partitions(), sortBytes)) {
-      new Check(state, pending, reader, sort).run();
+      return new Check(state, pending, schemas, comparesFields, reader, sort).run();
     }
+  }
+
+  /** Returns the value of the snapshot's newest line. Its values are all of one kind. */
+  Stamp newest() {
+    return newest.values().stream().findAny().orElse(Stamp.NONE);
   }
 
   /** Returns whether these further lines surely leave the verdict as it is. */
@@ -98,12 +140,28 @@ final class NewerRecords {
         parts,
         (line, keyEnd) -> {
           Stamp stamp = stampOf(line, keyEnd);
+          if (repeatsSnapshot(line, keyEnd)) {
+            return;
+          }
+          hasLateChange = true;
           // A line without a value takes its key's.
           if (stamp.hasValue() ? isNewer(stamp) : hasNewerKeys) {
             newer.increment();
           }
         });
     return newer.sum() == 0;
+  }
+
+  /** A line that loses leaves its key the value with which it was judged. */
+  private boolean repeatsSnapshot(Cursor line, int keyEnd) {
+    if (PartLayout.kindOf(line.row(), keyEnd, line.length()) == PartLayout.Kind.TOUCH) {
+      return !hasLateChange
+          && Arrays.binarySearch(repeats, InputKeys.hashOf(InputKeys.keyOf(line, HEADER, keyEnd)))
+              >= 0;
+    }
+    KeyOrder order = new KeyOrder();
+    var unused = order.take(line.row(), keyEnd, line.length());
+    return order.hasRecord() && Arrays.binarySearch(repeats, order.ownValidator()) >= 0;
   }
 
   private boolean isNewer(Stamp stamp) {
@@ -116,7 +174,8 @@ final class NewerRecords {
 
   /**
    * One check. It sorts each newer kept key, bare, and each line as: routed key, part, line, the
-   * value that its record holds, and what follows the key in the part's index.
+   * value that its record holds, its {@link LiveFingerprints fingerprint in the live fields} or 0,
+   * and what follows the key in the part's index.
    */
   private final class Check {
     private static final int PLACE = 2 * Integer.BYTES;
@@ -135,11 +194,24 @@ final class NewerRecords {
     private final KeyOrder after = new KeyOrder();
     private final RowWriter row = new RowWriter();
 
-    Check(State state, PendingInput pending, SegmentReader reader, ExternalSort sort) {
+    /** Null unless records are compared in the live job's fields. */
+    private final LiveFingerprints inLiveFields;
+
+    private final LongStream.Builder repeated = LongStream.builder();
+    private long repeatedBytes;
+
+    Check(
+        State state,
+        PendingInput pending,
+        Schemas schemas,
+        boolean comparesFields,
+        SegmentReader reader,
+        ExternalSort sort) {
       this.state = state;
       this.reader = reader;
       this.sort = sort;
-      Schemas schemas = Schemas.in(keys.store());
+      inLiveFields =
+          comparesFields ? new LiveFingerprints(schemas.of(input), keys.store().secret()) : null;
       config =
           DeclaredOrder.Config.beforeNextBatch(keys.store(), input, schemas, state, pending, field);
       declared = new DeclaredOrder(config, reader, this::open);
@@ -154,8 +226,10 @@ final class NewerRecords {
       stamps = open(SetNames.order(input.name()));
     }
 
-    void run() {
+    Optional<BatchRefusedException> run() {
       hasNewerKeys = false;
+      hasLateChange = false;
+      repeats = new long[0];
       addNewerKeys(
           SetNames.order(input.name()),
           (stamp, keyEnd) -> Stamp.read(stamp.row(), keyEnd, stamp.length()));
@@ -164,14 +238,19 @@ final class NewerRecords {
         addNewerKeys(SetNames.quarantined(input.name()), this::valueOfKept);
       }
       for (int part = firstPendingPart; part < firstSnapshotPart; part++) {
-        addLines(part, config.parts().get(part));
+        addLines(part, config.parts().get(part), config.bases(), inLiveFields != null);
       }
-      if (hasNewerKeys) {
-        for (int part = 0; part < snapshot.size(); part++) {
-          addLines(firstSnapshotPart + part, snapshot.get(part));
-        }
-        judge(new GroupCursor(sort.finish(), keys.shape()));
+      if (!hasNewerKeys) {
+        return Optional.empty();
       }
+      // Unless a job waits, the snapshot's own fingerprints are of the live fields.
+      boolean projects = inLiveFields != null && liveVersion != config.schemas().of(input).number();
+      BasisRecords bases =
+          BasisRecords.of(keys.store(), input.name(), projects ? snapshot : List.of());
+      for (int part = 0; part < snapshot.size(); part++) {
+        addLines(firstSnapshotPart + part, snapshot.get(part), bases, projects);
+      }
+      return judge(new GroupCursor(sort.finish(), keys.shape()));
     }
 
     private void addNewerKeys(String set, BiFunction<Cursor, Integer, Stamp> valueOf) {
@@ -195,20 +274,23 @@ final class NewerRecords {
     }
 
     /** Reads the records that it needs now, since an archive can only be read from its start. */
-    private void addLines(int number, Part part) {
+    private void addLines(int number, Part part, BasisRecords bases, boolean projects) {
       boolean isPending = number < firstSnapshotPart;
       boolean holdsValues = isPending && declared.appliesTo(firstSnapshotPart);
       try (BodyReader bodies =
-          new BodyReader(
-              reader, part, input, config.schemas(), config.bases().open(reader)::append)) {
+          new BodyReader(reader, part, input, config.schemas(), bases.open(reader)::append)) {
         Cursor index = reader.cursor(part.index());
         for (int line = 0; index.next(); line++) {
           int keyEnd = keys.keyEnd(index, HEADER);
           Stamp stamp = stampOf(index, keyEnd);
           Stamp held = stamp;
-          if (holdsValues && PartLayout.isUpsert(index, keyEnd) && !stamp.hasValueOf(field)) {
+          long fingerprint = 0;
+          boolean needsValue = holdsValues && !stamp.hasValueOf(field);
+          if ((needsValue || projects) && PartLayout.isUpsert(index, keyEnd)) {
+            int routedEnd = Partitions.PREFIX + keyEnd - HEADER;
             bodies.read(line, OperatorContext.begin(row));
-            held = declared.valueIn(row, Partitions.PREFIX + keyEnd - HEADER);
+            held = needsValue ? declared.valueIn(row, routedEnd) : held;
+            fingerprint = projects ? inLiveFields.of(row, routedEnd, liveVersion) : 0;
           }
           hasNewerKeys |= isPending && (isNewer(stamp) || isNewer(held));
           OperatorContext.begin(row).writeBytes(index.row(), HEADER, keyEnd);
@@ -216,13 +298,14 @@ final class NewerRecords {
           row.writeFixed(number, Integer.BYTES);
           row.writeFixed(line, Integer.BYTES);
           held.withValidators().appendTo(row);
+          row.writeFixed(fingerprint, Long.BYTES);
           row.writeBytes(index.row(), keyEnd, index.length());
           sort.add(row.bytes(), row.length());
         }
       }
     }
 
-    private void judge(GroupCursor lines) {
+    private Optional<BatchRefusedException> judge(GroupCursor lines) {
       long undone = 0;
       String example = null;
       while (lines.nextKey()) {
@@ -230,24 +313,25 @@ final class NewerRecords {
           example = lines.keyText() + " at " + before.stamp();
         }
       }
+      repeats = repeated.build().sorted().toArray();
       if (undone > 0) {
-        // The refusal goes to a writer, who may not see the kept input.
         String detail =
             "A snapshot of '%s' would undo the key %s.".formatted(input.name(), example);
-        LoggerFactory.getLogger(NewerRecords.class).warn("{}", detail);
-        throw new BatchRefusedException(
-            ErrorCode.BAD_USAGE,
-            String.format(
-                Locale.ROOT,
-                """
+        return Optional.of(
+            new BatchRefusedException(
+                ErrorCode.BAD_USAGE,
+                String.format(
+                    Locale.ROOT,
+                    """
             This snapshot would undo newer records or deletes of '%s': %,d of them. The log \
             names one. None of it was accepted.
             If that is what you want, submit it again with --reset-order, which also forgets all \
             earlier deletes.""",
-                input.name(),
-                undone),
-            new DeltaForgeException(ErrorCode.BAD_USAGE, detail));
+                    input.name(),
+                    undone),
+                new DeltaForgeException(ErrorCode.BAD_USAGE, detail)));
       }
+      return Optional.empty();
     }
 
     /** Replays one key without the snapshot and with it. */
@@ -260,22 +344,60 @@ final class NewerRecords {
       after.reset();
       DeclaredOrder.Key key = declared.start(routed, before);
       boolean isMentioned = false;
+      boolean isPending = false;
+      long ofBefore = 0;
+      long ofAfter = 0;
       while (lines.next()) {
         if (lines.length() == routed.length()) {
           continue;
         }
-        ByteBuffer place = ByteBuffer.wrap(lines.row(), routed.length(), PLACE);
-        int part = place.getInt();
-        if (part >= firstSnapshotPart) {
-          isMentioned |= after.take(lines.row(), heldEnd, lines.length()) == KeyOrder.Outcome.WINS;
-        } else if (key.wins(part, place.getInt(), lines.row(), heldEnd, lines.length())) {
-          key.supplyValue(Stamp.read(lines.row(), heldStart, heldEnd));
+        ByteBuffer fields =
+            ByteBuffer.wrap(lines.row(), routed.length(), heldEnd + Long.BYTES - routed.length());
+        int part = fields.getInt();
+        int rest = heldEnd + Long.BYTES;
+        if (part < firstSnapshotPart) {
+          if (key.wins(part, fields.getInt(), lines.row(), rest, lines.length())) {
+            key.supplyValue(Stamp.read(lines.row(), heldStart, heldEnd));
+            isPending = true;
+            ofBefore = fields.getLong(heldEnd);
+          }
+        } else if (after.take(lines.row(), rest, lines.length()) == KeyOrder.Outcome.WINS) {
+          isMentioned = true;
+          ofAfter = fields.getLong(heldEnd);
         }
       }
       key.advanceTo(firstSnapshotPart);
+      noteRepeat(routed);
       Stamp kept = before.stamp();
-      Stamp given = isMentioned ? after.stamp() : newest.getOrDefault(kept.isTime(), Stamp.NONE);
-      return !before.hasRecordOf(after) && given.isOlderThan(kept);
+      Stamp given =
+          isMentioned && !before.isDatedBySnapshot()
+              ? after.stamp()
+              : newest.getOrDefault(kept.isTime(), Stamp.NONE);
+      if (before.hasRecordOf(after) || !given.isOlderThan(kept)) {
+        return false;
+      } else if (inLiveFields == null || !before.hasRecord() || !after.hasRecord()) {
+        return true;
+      }
+      long last =
+          before.hasStandIn()
+              ? before.ownValidator()
+              : isPending
+                  ? ofBefore
+                  : Damage.unlessDamaged(() -> key.fingerprintOfKept(liveVersion)).orElse(0L);
+      return last != (ofAfter == 0 || after.hasStandIn() ? after.ownValidator() : ofAfter);
+    }
+
+    private void noteRepeat(RowWriter routed) {
+      if (after.hasRecord() && repeatedBytes < sortBytes) {
+        repeatedBytes += 2 * Long.BYTES;
+        repeated.add(after.ownValidator());
+        if (before.hasRecordOf(after)) {
+          repeated.add(
+              InputKeys.hashOf(
+                  ByteBuffer.wrap(
+                      routed.bytes(), Partitions.PREFIX, routed.length() - Partitions.PREFIX)));
+        }
+      }
     }
 
     private ZSetCursor open(String set) {

@@ -110,7 +110,8 @@ public record ParseCall(
             config.folder(),
             store.knownDeploymentNumber(),
             store.peekAccepted(),
-            store.peekHead());
+            store.peekHead(),
+            ingest.wholeLinesFor(ingestion));
     JointBatch batch =
         JointBatch.of(ingestion.submission().withInput(ingestion.input().name()), List.of());
     long count =

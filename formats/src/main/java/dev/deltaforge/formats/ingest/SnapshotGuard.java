@@ -2,6 +2,7 @@ package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
@@ -52,7 +53,8 @@ final class SnapshotGuard implements Precondition {
 
   private long linesToSpare = -1;
 
-  SnapshotGuard(Store store, Input<?> input, ParsedFile snapshot, Kind kind, Upload upload) {
+  SnapshotGuard(
+      Store store, Input<?> input, int liveVersion, ParsedFile snapshot, Kind kind, Upload upload) {
     this.isConfirmed = kind.isConfirmed();
     this.store = store;
     this.reader = new PendingReader(store);
@@ -63,8 +65,13 @@ final class SnapshotGuard implements Precondition {
     this.snapshot = new Contents(State.EMPTY, snapshot.parts());
     this.newer =
         checksOrder(kind, snapshot)
-            ? Optional.of(new NewerRecords(store, input, snapshot.parts(), SORT_BYTES))
+            ? Optional.of(new NewerRecords(store, input, liveVersion, snapshot.parts(), SORT_BYTES))
             : Optional.empty();
+  }
+
+  /** Returns the value of the snapshot's newest line, unless it resets the order. */
+  Stamp newest() {
+    return newer.map(NewerRecords::newest).orElse(Stamp.NONE);
   }
 
   static boolean checksOrder(Kind kind, ParsedFile snapshot) {

@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /** Judges and commits lines that have been read before, by any process. Thread-safe. */
-record StagedAcceptance(Store store, Ingestions ingestions, OrderKinds orderKinds) {
+record StagedAcceptance(Store store, Ingestions ingestions, Guards guards) {
   Submitted accept(Acceptor.Handover upload) {
     List<Submission> share = upload.batch().submissions();
     BatchKeys keys = new BatchKeys(share.get(0));
@@ -107,8 +107,7 @@ record StagedAcceptance(Store store, Ingestions ingestions, OrderKinds orderKind
       LateChecks checks,
       ErrorCode ifRefused) {
     noteLines(keys, files);
-    Batch batch =
-        ingestion.batch(files, orderKinds, file -> checks.run(file, ifRefused), ifRefused);
+    Batch batch = ingestion.batch(files, guards, file -> checks.run(file, ifRefused), ifRefused);
     Accepted accepted = ingestion.accept(batch, ingestion.upload()::accept, ifRefused);
     ingestions.noteBatch();
     return ingestion.submitted(accepted, files);

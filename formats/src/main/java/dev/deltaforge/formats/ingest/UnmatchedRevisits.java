@@ -8,7 +8,6 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.KeyOrder.Outcome;
-import dev.deltaforge.engine.batch.OrderEvent;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.operator.KeyText;
@@ -127,8 +126,7 @@ final class UnmatchedRevisits {
     if (round.isEmpty()) {
       return;
     }
-    keys.start(before.state(), round, page -> page.order, owners);
-    replayPending();
+    keys.replay(before, round, page -> page.order, owners);
     replayBatch();
     // A key may be in several rounds, and counts in the one that has read its last open revisit.
     round
@@ -142,28 +140,6 @@ final class UnmatchedRevisits {
     }
     round.clear();
     roundBytes = 0;
-  }
-
-  private void replayPending() {
-    KeyFilter filter = KeyFilter.ofKeys(keys, round.keySet());
-    List<OrderEvent> events = before.operations().orderEvents();
-    for (int i = 0; i < before.lines().size(); i++) {
-      int part = i;
-      if (part < before.operations().supersededParts()
-          && !before.operations().stampedParts().get(part)) {
-        continue;
-      }
-      keys.forEachLine(
-          filter.select(List.of(before.lines().get(part))),
-          (line, keyEnd) -> {
-            Page page = round.get(keyOf(line, HEADER, keyEnd));
-            if (page != null) {
-              page.order.advanceTo(part, events);
-              var unused = page.order.take(line.row(), keyEnd, line.length());
-            }
-          });
-    }
-    round.values().forEach(page -> page.order.advanceTo(before.lines().size(), events));
   }
 
   private void replayBatch() {

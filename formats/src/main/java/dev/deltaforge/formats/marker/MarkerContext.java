@@ -70,8 +70,6 @@ public final class MarkerContext {
     leastBytes = recordBytes;
   }
 
-  
-
   /**
    * Starts on an upload.
    *

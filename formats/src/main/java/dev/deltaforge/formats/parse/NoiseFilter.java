@@ -6,7 +6,6 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.input.RecordDecoder;
-
 import dev.deltaforge.engine.operator.input.ResultReader;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.watch.CallTimer;
@@ -37,12 +36,9 @@ public final class NoiseFilter {
   private final byte[] key;
   private final ClassLoader loader;
   private final ClassLoader other;
-  
 
   /** A call that was cut short may have left the job's classes in any state. */
   private volatile boolean isOff;
-
-  
 
   /** A line's row of the bodies, and its key's record in the basis. */
   public record Candidate(RowWriter row, int keyEnd, Kept kept) {}
@@ -68,17 +64,12 @@ public final class NoiseFilter {
    * @param other the loader of a second job whose checks run too, or null
    */
   public NoiseFilter(
-      Input<?> input,
-      InputSchema schema,
-      byte[] key,
-      ClassLoader loader,
-      ClassLoader other) {
+      Input<?> input, InputSchema schema, byte[] key, ClassLoader loader, ClassLoader other) {
     this.input = input;
     this.schema = schema;
     this.key = key;
     this.loader = loader;
     this.other = other;
-    
   }
 
   /** Compares some lines, for any thread. If a call never returns, they all stay whole. */
@@ -155,7 +146,7 @@ public final class NoiseFilter {
         result = reader.resultOf(fields);
       } catch (RuntimeException e) {
         LOG.debug("The function of '{}' fails on a line, which is kept whole.", input.name(), e);
-        
+
       } catch (Error e) {
         LOG.debug("The function of '{}' was cut short.", input.name(), e);
         turnOff();
@@ -167,7 +158,9 @@ public final class NoiseFilter {
         var unused = Guard.takeRefusalOnThisThread();
         turnOff();
       }
-      return result != null && !isOff && line.kept.hasResult(reader.hashOf(line.row.bytes(), HEADER, line.keyEnd, result));
+      return result != null
+          && !isOff
+          && line.kept.hasResult(reader.hashOf(line.row.bytes(), HEADER, line.keyEnd, result));
     }
   }
 

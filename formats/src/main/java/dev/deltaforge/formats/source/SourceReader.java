@@ -21,6 +21,7 @@ import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.formats.stream.LineChunker;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /** Opens a source, finds its format from its name and its first bytes, and picks the reader. */
@@ -30,6 +31,7 @@ public final class SourceReader implements Closeable {
   private final SourceFormat format;
   private Columns columns;
   private CsvDeclarations ofOtherJob = CsvDeclarations.NONE;
+  private OptionalInt liveVersion = OptionalInt.empty();
 
   public SourceReader(Source source) throws IOException {
     this.source = source;
@@ -45,6 +47,11 @@ public final class SourceReader implements Closeable {
   /** Has it also obey what the input's second job declares. */
   public void obey(CsvDeclarations declarations) {
     ofOtherJob = declarations;
+  }
+
+  /** Has only the fields of this schema version say what is a failed fetch or a sound revisit. */
+  public void judgeIn(int version) {
+    liveVersion = OptionalInt.of(version);
   }
 
   public SourceFormat format() {
@@ -102,7 +109,11 @@ public final class SourceReader implements Closeable {
                   new WarcPages(
                       bytes,
                       input.deleteMarker(),
-                      FetchFields.of(input.shape(), schema.current(), warnings),
+                      FetchFields.of(
+                          input.shape(),
+                          schema.asOf(liveVersion.orElse(schema.number())).current(),
+                          schema.current(),
+                          warnings),
                       onSkipped,
                       limits),
               source::hasGathered,

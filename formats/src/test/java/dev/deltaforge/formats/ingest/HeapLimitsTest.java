@@ -205,7 +205,7 @@ class HeapLimitsTest extends SiteTest {
             Layout.PASSING,
             0,
             Reading.NEW,
-            0);
+            new Parser.LiveJob(0, 0, 0));
     Source source =
         new Source() {
           @Override

@@ -42,7 +42,7 @@ class NewerRecordsTest {
       site.publish();
       List<Part> old = submit(site, all);
       State state = site.store.state(1);
-      NewerRecords guard = new NewerRecords(site.store, INPUT, old, 4000);
+      NewerRecords guard = new NewerRecords(site.store, INPUT, 0, old, 4000);
       guard.check(state, NOTHING);
 
       for (int url = 0; url < 200; url += 25) {
@@ -59,13 +59,27 @@ class NewerRecordsTest {
   }
 
   @Test
+  void aRefetchOfWhatTheSnapshotHasLeavesItsVerdict() throws IOException {
+    try (Site site = new Site(folder, INPUT, "url")) {
+      submit(site, line(1, "a", 9) + line(2, "a", 1));
+      site.publish();
+      List<Part> dump = submit(site, line(1, "a", 5) + line(2, "a", 4) + line(2, "b", 5));
+      NewerRecords guard = new NewerRecords(site.store, INPUT, 0, dump, 4000);
+      guard.check(site.store.state(1), NOTHING);
+
+      assertThat(guard.isUnaffectedBy(submit(site, line(1, "a", 20)))).isTrue();
+      assertThat(guard.isUnaffectedBy(submit(site, line(2, "a", 20)))).isFalse();
+    }
+  }
+
+  @Test
   void aLateLineWithoutAValueTakesItsKeysNewerOne() throws IOException {
     try (Site site = new Site(folder, INPUT, "url")) {
       submit(site, line(1, "a", 9));
       site.publish();
       State state = site.store.state(1);
       List<Part> old = submit(site, line(1, "a", 5));
-      NewerRecords guard = new NewerRecords(site.store, INPUT, old, 4000);
+      NewerRecords guard = new NewerRecords(site.store, INPUT, 0, old, 4000);
       guard.check(state, NOTHING);
 
       List<Part> late = submit(site, line(1, "edited", null));
@@ -106,7 +120,7 @@ class NewerRecordsTest {
             }
           };
 
-      new NewerRecords(site.store, INPUT, dump, 4000).check(site.store.state(1), NOTHING);
+      new NewerRecords(site.store, INPUT, 0, dump, 4000).check(site.store.state(1), NOTHING);
 
       assertThat(readings).hasValueBetween(1, 2);
     }

@@ -109,7 +109,7 @@ class SnapshotTest extends SiteTest {
             new FunctionFence(site.store, input -> InputFunction.NONE))) {
       Batch checked =
           ingestion
-              .guard(List.of(staged), new OrderKinds(site.store), any -> {}, ErrorCode.UNAVAILABLE)
+              .guard(List.of(staged), new Guards(site.store), any -> {}, ErrorCode.UNAVAILABLE)
               .get();
       site.submit("others");
 

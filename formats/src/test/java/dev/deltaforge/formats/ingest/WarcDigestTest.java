@@ -193,7 +193,14 @@ class WarcDigestTest {
     files.makeFolder("parts");
     ParseConfig config =
         new ParseConfig(
-            null, InputSchema.of(input), new byte[32], "parts", Layout.PASSING, 0, Reading.NEW, 0);
+            null,
+            InputSchema.of(input),
+            new byte[32],
+            "parts",
+            Layout.PASSING,
+            0,
+            Reading.NEW,
+            new Parser.LiveJob(0, 0, 0));
     return new Parser(input, getClass().getClassLoader(), config, files, buffers, threads)
         .parse(List.of(source))
         .get(0);

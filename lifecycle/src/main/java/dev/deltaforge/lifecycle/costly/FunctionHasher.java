@@ -1,8 +1,8 @@
 package dev.deltaforge.lifecycle.costly;
 
-import dev.deltaforge.api.codec.Codec;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.input.Input;
@@ -65,10 +65,15 @@ public final class FunctionHasher {
     FunctionSignature signature =
         new FunctionHasher(input.name(), reading.function(), origin, className, ofJob).signature();
     // The hash of the definition leaves out the functions of all but costly maps.
-    long code = signature.function() == signature.definition() ? signature.bundle() : signature.function();
+    long code =
+        signature.function() == signature.definition() ? signature.bundle() : signature.function();
     // The shapes follow from annotations and type arguments, which are no part of the code.
-    return Hashing.xxh3_64().hashStream().putLong(code).putString(input.shape().toString())
-        .putString(Codec.of(reading.result()).shape().toString()).getAsLong();
+    return Hashing.xxh3_64()
+        .hashStream()
+        .putLong(code)
+        .putString(input.shape().toString())
+        .putString(Codec.of(reading.result()).shape().toString())
+        .getAsLong();
   }
 
   static long ofBundle(String className, Bundle bundle) {

@@ -112,8 +112,12 @@ public final class DeploymentRunner {
       return Optional.empty();
     }
     try {
-      LongPredicate awaitsRelease = version -> { progress.paused(); return held.awaitRelease(version); };
- return build(build, Mode.AUTO, waitsForInput, awaitsRelease, progress);
+      LongPredicate awaitsRelease =
+          version -> {
+            progress.paused();
+            return held.awaitRelease(version);
+          };
+      return build(build, Mode.AUTO, waitsForInput, awaitsRelease, progress);
     } catch (DeltaForgeException e) {
       triedInput = endsTheDeployment(e) ? input : List.of();
       throw e;

@@ -1,6 +1,5 @@
 package dev.deltaforge.lifecycle.deploy;
 
-import dev.deltaforge.store.Store;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.InputFunction;
@@ -12,6 +11,7 @@ import dev.deltaforge.errors.Names;
 import dev.deltaforge.errors.Usage;
 import dev.deltaforge.lifecycle.costly.FunctionHasher;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
 import java.util.Collection;
 import java.util.HashSet;
@@ -57,7 +57,8 @@ final class InputFunctions {
    *
    * @param last the deployment before it, if the store may have records
    */
-  Map<String, InputFunction> after(Store store, Optional<Deployment> last, long number, Version head) {
+  Map<String, InputFunction> after(
+      Store store, Optional<Deployment> last, long number, Version head) {
     Map<String, InputFunction> all =
         new TreeMap<>(
             last.map(it -> Deployments.liveOrNewest(it).bound().inputs()).orElse(Map.of()));
@@ -65,8 +66,16 @@ final class InputFunctions {
         last.filter(it -> it.rollout().phase() == Phase.BUILDING)
             .map(it -> it.bound().inputs())
             .orElse(Map.of());
-    hashes.forEach((input, own) -> { InputFunction live = all.getOrDefault(input, InputFunction.NONE);
- long hash = live.exists() && own != 0 && own != live.hash() && own == hashAnew(store, last.orElseThrow(), input) ? live.hash() : own;
+    hashes.forEach(
+        (input, own) -> {
+          InputFunction live = all.getOrDefault(input, InputFunction.NONE);
+          long hash =
+              live.exists()
+                      && own != 0
+                      && own != live.hash()
+                      && own == hashAnew(store, last.orElseThrow(), input)
+                  ? live.hash()
+                  : own;
           InputFunction next = new InputFunction(hash, live.since());
           if (live.exists() && live.hash() != hash) {
             InputFunction allowed = waiting.getOrDefault(input, live);
@@ -87,8 +96,11 @@ final class InputFunctions {
   /** Returns the live function's hash by this release's rules, or 0 if its job does not load. */
   private static long hashAnew(Store store, Deployment last, String input) {
     Deployment live = Deployments.liveOrNewest(last);
-    return new Deployments(store).jobOf(live).flatMap(job -> JobLoader.afresh(job.graph()))
-        .map(graph -> new InputFunctions(graph, live.className()).hashes.get(input)).orElse(0L);
+    return new Deployments(store)
+        .jobOf(live)
+        .flatMap(job -> JobLoader.afresh(job.graph()))
+        .map(graph -> new InputFunctions(graph, live.className()).hashes.get(input))
+        .orElse(0L);
   }
 
   private static DeltaForgeException refusal(String input, long hash) {

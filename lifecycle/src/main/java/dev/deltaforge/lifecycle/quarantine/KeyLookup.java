@@ -168,7 +168,7 @@ final class KeyLookup {
                 PartLayout.isUpsert(lines, keyEnd)
                     ? KeyHistory.fingerprintAt(lines.row(), keyEnd)
                     : null,
-                order.sent());
+                order);
       }
     }
   }

@@ -10,10 +10,13 @@ import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.zset.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
@@ -110,6 +113,26 @@ class LostOrderTest {
     releaseAll();
 
     Files.write(file, backup);
+    site.run();
+
+    assertThat(site.table()).containsExactly("{'id':1,'v':'a'}", "{'id':3,'v':'c'}");
+  }
+
+  /**
+   * The release was resolved while the file was away, and a run has published the snapshot before
+   * it.
+   */
+  @Test
+  void thatReleaseAlsoCountsIfItComesAfterTheSnapshotsVersion() {
+    site.quarantines().quarantine(QuarantineRequest.of("rows", List.of("1")));
+    site.submit(reset(), DUMP);
+    site.run();
+    assertThat(site.table()).containsExactly("{'id':3,'v':'c'}");
+
+    try (var upload = site.store.upload()) {
+      var release = new Operation.Release(List.of(Operation.Revision.ALL));
+      upload.accept(Batch.of("late", "rows", "release-all", Instant.now(), release));
+    }
     site.run();
 
     assertThat(site.table()).containsExactly("{'id':1,'v':'a'}", "{'id':3,'v':'c'}");

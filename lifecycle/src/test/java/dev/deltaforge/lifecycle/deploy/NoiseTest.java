@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.engine.run.Explainer;
 import dev.deltaforge.engine.run.NoiseReport;
 import dev.deltaforge.engine.run.Phases;
+import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.PoisonRecordException;
@@ -112,7 +114,7 @@ class NoiseTest {
   }
 
   @Test
-  void theFunctionReadsOnlyChangedBytesOfKnownKeysAndThoseOnce() throws Exception {
+  void anUploadReadsOnlyChangedBytesOfKnownKeys() throws Exception {
     Field calls = Jobs.current(site.store).graph().loader().loadClass("Mine").getField("calls");
     int before = calls.getInt(null);
 
@@ -122,9 +124,11 @@ class NoiseTest {
     assertThat(calls.getInt(null)).isEqualTo(before + 1);
     site.quarantine("new");
     site.published();
-    assertThat(calls.getInt(null)).isEqualTo(before + 1);
+    assertThat(calls.getInt(null))
+        .as("the run trusts no result of an upload")
+        .isEqualTo(before + 2);
     site.send(line("two", html("b", "counted")));
-    assertThat(calls.getInt(null)).isEqualTo(before + 1);
+    assertThat(calls.getInt(null)).isEqualTo(before + 2);
   }
 
   @Test
@@ -315,6 +319,98 @@ class NoiseTest {
     assertThat(site.ingest.accept(other, List.of(unrelated)).noise()).isOne();
     site.published();
     assertThat(site.kept()).contains("'http://one/','html':'a|second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noMarkerBringsBackADeletedRecord(boolean isOneBatch) {
+    String delete = "{\"url\":\"http://one/\",\"deleted\":true}\n";
+    if (!isOneBatch) {
+      site.send(delete);
+      assertThat(site.send(line("two", SECOND)).noise()).isOne();
+    }
+    Submission batch = changes();
+    String lines = (isOneBatch ? delete : "") + line("one", SECOND);
+
+    assertThatThrownBy(() -> site.send(batch, lines)).isInstanceOf(SendAgainException.class);
+
+    assertThat(site.send(batch, lines).noise()).isZero();
+    site.published();
+    assertThat(site.kept()).contains("'http://one/','html':'a|second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noMarkerBringsBackWhatAPendingRollbackOrSnapshotRemoves(boolean isRollback) {
+    site.send(line("one", html("b", "secret")));
+    site.published();
+    Submission slow = changes();
+    var file = site.stage(slow, line("one", html("b", "slow")));
+    if (isRollback) {
+      site.store.rollBack("back", 1, true);
+    } else {
+      site.send(changes().withKind(Submission.Kind.CONFIRMED_RESET), line("two", FIRST));
+    }
+
+    assertThatThrownBy(() -> site.ingest.accept(slow, List.of(file)))
+        .isInstanceOf(SendAgainException.class);
+    assertThat(site.send(line("one", html("b", "clean"))).noise()).isZero();
+
+    site.published();
+    assertThat(site.kept()).contains("clean").doesNotContain("secret");
+    assertThat(site.send(line("one", html("b", "later"))).noise()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"response", "revisit"})
+  void aRedactionThatWouldLoseIsRefused(String type) {
+    site.send(fetch(type, "one", type.equals("revisit") ? FIRST : SECOND, 5));
+    String clean = html("a", "clean");
+
+    assertThatThrownBy(
+            () -> site.send(changes().with(Noise.EXACT), fetch("response", "one", clean, 1)))
+        .isInstanceOf(BatchRefusedException.class)
+        .hasMessageContainingAll("http://one/", "not be replaced");
+
+    site.send(
+        changes().with(Noise.EXACT),
+        fetch("response", "one", clean, 5) + fetch("response", "two", clean, 1));
+    site.published();
+    assertThat(site.kept()).contains("clean").doesNotContain("first");
+  }
+
+  @Test
+  void aDeletedKeyLeavesNoMarkOfAChangedFunction() {
+    site.cutOverTo(2);
+    site.send(line("plain", FIRST));
+    site.published();
+    assertThat(stampedKeys()).isEqualTo(3);
+
+    site.send("{\"url\":\"http://plain/\",\"deleted\":true}\n");
+    site.published();
+
+    assertThat(stampedKeys()).isEqualTo(2);
+  }
+
+  private long stampedKeys() {
+    return site.store.state(site.store.head().number()).digest(SetNames.order("pages")).rows();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFetchDuringABuildServesTheRevisitsOfEitherFunction(boolean goesLive) {
+    site.deploy(2);
+    site.send(fetch("response", "one", SECOND, 2));
+    assertThat(site.send(fetch("revisit", "two", FIRST, 3)).refetch().count()).isZero();
+    if (goesLive) {
+      site.site.build(() -> {});
+    } else {
+      new Deployments(site.store).cancel(Long.MAX_VALUE);
+    }
+
+    assertThat(site.send(fetch("revisit", "one", SECOND, 4)).refetch().count()).isZero();
+    assertThat(site.send(fetch("revisit", "two", FIRST, 4)).refetch().count())
+        .isEqualTo(goesLive ? 1 : 0);
   }
 
   @Test

@@ -1,15 +1,21 @@
 package dev.deltaforge.lifecycle.deploy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.deltaforge.engine.schema.Schemas;
+import com.github.luben.zstd.Zstd;
+import dev.deltaforge.engine.scan.Split;
 import dev.deltaforge.errors.BatchRefusedException;
+import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.errors.UnfitJobException;
+import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,9 +23,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -29,15 +34,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * A deployment leaves no trace. Two stores have one live job, and get the same batches and
- * rollbacks. One also gets deployments, which are held, fail, or are superseded or cancelled. Both
- * must accept the same batches, and publish the same table.
+ * A deployment leaves no trace. Two stores have one live job, and get the same lines, web archives,
+ * quarantines and rollbacks. One also gets deployments, which are previewed, held, fail, are
+ * refused, or are superseded or cancelled. Both must give the same answers, and publish the same
+ * tables.
  */
 class RandomDeploymentsTest {
   private static final String SOURCE =
       """
       import dev.deltaforge.api.input.*;
       import java.math.BigDecimal;
+      import java.util.function.Function;
       public class Mine implements Job {
         record Place(Optional<String> cityName) {}
         record Respelt(Optional<String> cityname) {}
@@ -51,11 +58,29 @@ class RandomDeploymentsTest {
         record Marked(String id, int n, Optional<Boolean> Deleted, Optional<Long> SEEN) {}
         record Wide(String id, BigDecimal n) {}
         record Loose(String id, Optional<Double> n) {}
+        record Numbered(String id, int n, Optional<Long> zipcode) {}
+        record Tags(Optional<String> server) {}
+        record Fetch(String url, int status, Optional<String> html) implements Page {}
+        record Bodied(String url, int status, Optional<String> html, Optional<byte[]> body) implements Page {}
+        record Tagged(String url, int status, Optional<String> html, Optional<Tags> headers) implements Page {}
+        record Spoken(String url, int status, Optional<String> html, Optional<String> lang) implements Page {}
+        interface Page { String url(); int status(); Optional<String> html(); }
+        record Seen(String url, int status, String text) {}
+        static <T extends Record> void definePages(Pipeline job, Class<T> type) {
+          int length = job.parameters().integer("length");
+          Function<T, Seen> read = record -> {
+            Page page = (Page) record;
+            return new Seen(page.url(), page.status(), page.html().orElse("--").substring(0, Math.max(1, length)));
+          };
+          Input<T> pages = Input.fetches("pages", type);
+          job.output("seen", length == 0 ? job.input(pages).map(Seen.class, read::apply) : job.input(pages.readAs(Seen.class, read)), "url");
+        }
 
         public void define(Pipeline job) {
           String type = job.parameters().string("type");
           for (Class<?> row : Mine.class.getDeclaredClasses()) {
             if (row.getSimpleName().equals(type)) define(job, row.asSubclass(Record.class));
+            if (row.getSimpleName().equals(job.parameters().string("page"))) definePages(job, row.asSubclass(Record.class));
           }
         }
 
@@ -78,7 +103,8 @@ class RandomDeploymentsTest {
 
   private static final List<String> LIVE_TYPES = List.of("Plain", "Plain", "Exact", "Lax");
   private static final List<String> TYPES =
-      List.of("Plain", "Exact", "Lax", "Lower", "Lower", "Both", "Marked", "Wide", "Loose");
+      List.of(
+          "Plain", "Exact", "Lax", "Lower", "Lower", "Both", "Marked", "Wide", "Loose", "Numbered");
 
   /** It is in every version, so each deployed job has a record to fail on, or to be held for. */
   private static final String ANCHOR = "{'id':'anchor','n':0,'seen':0,'sequence':0}";
@@ -92,15 +118,18 @@ class RandomDeploymentsTest {
   @TempDir Path folder;
   private final List<String> steps = new ArrayList<>();
   private final List<List<Long>> versions = new ArrayList<>();
+  private final List<String> sent = new ArrayList<>();
   private SplittableRandom random;
   private Site control;
   private Site trial;
   private Map<String, String> live;
   private String fate;
+  private int second;
 
   private record Site(ChangingStore batches, WordStore process) implements AutoCloseable {
     static Site in(Path folder) throws IOException {
       ChangingStore batches = new ChangingStore(Files.createDirectory(folder));
+      batches.ingest.trustFunctions();
       return new Site(batches, new WordStore(batches.store));
     }
 
@@ -135,10 +164,10 @@ class RandomDeploymentsTest {
       live = draw(LIVE_TYPES, "banned", "lives");
       for (Site site : List.of(control, trial)) {
         Jobs.deploy(site.process.store, "Mine", List.of(jar), live);
-        site.batches.submit(ANCHOR);
+        site.batches.submit(Submission.fresh().withInput("rows"), ANCHOR);
       }
       publish();
-      for (int i = 0; i < 40; i++) {
+      for (int i = 0; i < 100; i++) {
         step();
       }
       cancel();
@@ -148,33 +177,54 @@ class RandomDeploymentsTest {
     }
   }
 
-  private void step() throws IOException {
-    switch (random.nextInt(20)) {
-      case 0, 1, 2 -> deploy();
-      case 3 -> build();
-      case 4 -> cancel();
-      case 5, 6, 7 -> publish();
-      case 8 -> rollBack();
-      case 9 -> submitCsv();
+  private void step() {
+    switch (random.nextInt(36)) {
+      case 0, 1, 2, 3 -> deploy();
+      case 4 -> build();
+      case 5, 6 -> cancel();
+      case 7, 8, 9, 10, 11 -> publish();
+      case 12 -> rollBack();
+      case 13 -> submitCsv();
+      case 14, 15, 16, 17 -> quarantine();
+      case 18, 19, 20, 21, 22, 23, 24 -> submitFetches();
+      case 25, 26, 27 -> submitPage();
+      case 28, 29, 30 -> resend();
       default -> submitLines();
     }
   }
 
+  /**
+   * Only another order is refused, or a job that could not read what a waiting one has had stored.
+   */
   private void deploy() {
-    String before = fate;
-    try {
-      Jobs.deploy(
-          trial.process.store, "Mine", List.of(jar), draw(TYPES, UNWANTED, any("fails", "holds")));
-    } catch (UnfitJobException e) {
-      assertThat(e).hasMessageContaining("was dropped");
-      fate = before;
+    String itsFate = any("fails", "holds", "is previewed");
+    Map<String, String> job = draw(TYPES, UNWANTED, itsFate);
+    Runnable deploy =
+        () ->
+            Deployer.following(trial.process.store, "Mine", JobSpec.of(List.of(jar), job))
+                .rereading(List.of("pages"))
+                .holding(itsFate.equals("is previewed"))
+                .deployTo(trial.process.store);
+    if (!job.get("order").equals(live.get("order"))) {
+      assertThatThrownBy(deploy::run, "%s", steps).hasMessageContaining("as fixed as its key");
+      return;
     }
+    try {
+      deploy.run();
+    } catch (UnfitJobException e) {
+      assertThat(trial.process.deployments.seemsToBuild()).as("%s after %s", e, steps).isTrue();
+      cancel();
+      deploy.run();
+    }
+    fate = itsFate;
   }
 
   private Map<String, String> draw(List<String> types, String banned, String itsFate) {
-    fate = itsFate;
     String type = types.get(random.nextInt(types.size()));
-    String order = live == null ? any("none", "seen", "sequence") : live.get("order");
+    String order =
+        live == null || random.nextInt(8) == 0
+            ? any("none", "seen", "sequence")
+            : live.get("order");
     Map<String, String> job =
         Map.of(
             "type",
@@ -184,15 +234,22 @@ class RandomDeploymentsTest {
             "banned",
             any("none", banned),
             "fate",
-            fate);
+            itsFate,
+            "page",
+            live == null
+                ? any("Fetch", "Fetch", "Spoken")
+                : any("Fetch", "Bodied", "Tagged", "Spoken"),
+            "length",
+            any("0", "1", "1", "2"));
     steps.add("deploy " + job);
     return job;
   }
 
   private void build() {
-    if (trial.process.deployments.seemsToBuild()) {
+    if (trial.process.deployments.seemsToBuild() && !trial.process.deployments.awaitsReview()) {
       steps.add("build");
-      assertThatThrownBy(trial.process::run, "%s", steps).hasMessageContaining(fate);
+      assertThatThrownBy(trial.process::run, "%s", steps)
+          .hasMessageContaining(fate.equals("is previewed") ? "approve" : fate);
       control.process.publish(Mode.AUTO);
       compare();
     }
@@ -216,7 +273,7 @@ class RandomDeploymentsTest {
   }
 
   private void compare() {
-    assertThat(trial.batches.table()).as("%s", steps).isEqualTo(control.batches.table());
+    assertThat(tablesOf(trial)).as("%s", steps).isEqualTo(tablesOf(control));
     versions.add(Stream.of(control, trial).map(it -> it.process.store.head().number()).toList());
   }
 
@@ -242,18 +299,84 @@ class RandomDeploymentsTest {
               .map(it -> "'" + it.getKey() + "':" + it.getValue())
               .collect(Collectors.joining(",", "{", "}")));
     }
-    submit(
-        kind + " " + lines,
-        to -> to.submit(Submission.fresh().withKind(kind), lines.toArray(String[]::new)));
+    submit("rows", kind, "rows.jsonl", String.join("\n", lines));
+    sent.add(lines.get(lines.size() - 1));
   }
 
-  private void submitCsv() throws IOException {
+  /** Repeats a recent line, as a recrawl does, which must end no quarantine. */
+  private void resend() {
+    if (!sent.isEmpty()) {
+      String line = sent.get(sent.size() - 1 - random.nextInt(Math.min(3, sent.size())));
+      if (random.nextInt(3) == 0) {
+        submit("rows", Submission.Kind.CONFIRMED_SNAPSHOT, "rows.jsonl", ANCHOR + "\n" + line);
+      } else {
+        submit("rows", Submission.Kind.CHANGES, "rows.jsonl", line);
+      }
+    }
+  }
+
+  /** Some answers are errors, whose bodies may be cut short, and some are revisits. */
+  private void submitFetches() {
+    boolean isSnapshot = random.nextInt(8) == 0;
+    StringBuilder archive = new StringBuilder();
+    for (int i = random.nextInt(2); i >= 0; i--) {
+      String html = html();
+      boolean isRevisit = !isSnapshot && random.nextInt(3) == 0;
+      String fetch =
+          NoisyStore.fetch(
+              isRevisit ? "revisit" : "response",
+              any("one", "two"),
+              html,
+              ++second - random.nextInt(3));
+      String header = any("Server: a", "Server: b", "Content-Length: 9999");
+      int length = fetch.length() - fetch.indexOf("HTTP/1.1") - 4;
+      archive.append(
+          fetch
+              .replace(
+                  "200 OK\r\n",
+                  (random.nextInt(4) == 0 ? "404 NO" : "200 OK") + "\r\n" + header + "\r\n")
+              .replace(
+                  "Content-Length: " + length + "\r\n",
+                  "Content-Length: " + (length + header.length() + 2) + "\r\n"));
+    }
+    submit(
+        "pages",
+        isSnapshot ? Submission.Kind.CONFIRMED_SNAPSHOT : Submission.Kind.CHANGES_SKIPPING_REVISITS,
+        "crawl.warc",
+        archive.toString());
+  }
+
+  private void submitPage() {
+    String line = "{'url':'http://%s/','status':200,'html':'%s','lang':'%s','deleted':%s}";
+    submit(
+        "pages",
+        Submission.Kind.CHANGES,
+        "pages.jsonl",
+        line.formatted(any("one", "two"), html(), any("en", "en", "de"), random.nextInt(6) == 0));
+  }
+
+  private String html() {
+    return NoisyStore.html(any("a", "a", "a", "b"), any("x", "x", "y"));
+  }
+
+  private void quarantine() {
+    boolean isPage = random.nextBoolean();
+    boolean releases = random.nextInt(4) == 0;
+    var request =
+        QuarantineRequest.of(
+            isPage ? "pages" : "rows",
+            List.of(isPage ? "http://" + any("one", "two") + "/" : any("a", "b", "c")));
+    ask(
+        (releases ? "release " : "quarantine ") + request.keys(),
+        to -> releases ? to.quarantines().release(request) : to.quarantines().quarantine(request));
+  }
+
+  private void submitCsv() {
     Map<String, String> cells = members();
     String text =
         (String.join(",", cells.keySet()) + "\n" + String.join(",", cells.values()) + "\n")
             .replace("'", "");
-    Path file = Files.writeString(folder.resolve(steps.size() + ".csv"), text);
-    submit(text, to -> to.ingest.submit(Submission.fresh(), List.of(file)));
+    submit("rows", Submission.Kind.CHANGES, "rows.csv", text);
   }
 
   private Map<String, String> members() {
@@ -272,65 +395,49 @@ class RandomDeploymentsTest {
     return members;
   }
 
-  /**
-   * A waiting job's check may refuse a batch until it is cancelled, and its fields until the live
-   * job is deployed again.
-   */
-  private void submit(String text, Consumer<ChangingStore> batch) {
+  private void submit(String input, Submission.Kind kind, String name, String text) {
+    byte[] plain = text.replace('\'', '"').getBytes(UTF_8);
+    byte[] bytes = kind.isSnapshot() ? Zstd.compress(plain) : plain;
+    var compression = kind.isSnapshot() ? StreamCompression.ZSTD : StreamCompression.UNSTATED;
+    ask(
+        kind + " " + text.replace(".".repeat(2000), ""),
+        to -> {
+          Submission batch = Submission.fresh().withInput(input).withKind(kind);
+          try {
+            return to.ingest.submit(batch, name, compression, new ByteArrayInputStream(bytes));
+          } catch (SendAgainException noise) {
+            return to.ingest.submit(batch, name, compression, new ByteArrayInputStream(bytes));
+          }
+        });
+  }
+
+  /** A waiting job's check or field may refuse a line, until that job is cancelled. */
+  private void ask(String text, Function<ChangingStore, Submitted> request) {
     steps.add(text);
-    String refusal = refusalBy(trial, batch);
-    if (refusal.contains("it is " + UNWANTED)) {
+    String expected = answerOf(control, request);
+    String answer = answerOf(trial, request);
+    if (answer.contains("it is " + UNWANTED)
+        || answer.contains("must also suit the job before it")) {
       cancel();
-      refusal = refusalBy(trial, batch);
+      answer = answerOf(trial, request);
     }
-    if (refusal.contains("may be given as")) {
-      steps.add("deploy the live job");
-      Jobs.deploy(trial.process.store, "Mine", List.of(jar), live);
-      trial.process.run();
-      control.process.run();
-      refusal = refusalBy(trial, batch);
-    }
-    String expected = refusalBy(control, batch);
-    if (refusal.contains("would undo") && expected.isEmpty()) {
-      checkRefusalOfAnEqualRecord(batch);
-      return;
-    }
-    assertThat(refusal.isEmpty())
-        .as("%s%s after %s", refusal, expected, steps)
-        .isEqualTo(expected.isEmpty());
+    assertThat(answer).as("%s", steps).isEqualTo(expected);
   }
 
-  /**
-   * A snapshot's late line passes only if it has the fingerprint of its key's record. Fingerprints
-   * cover the fields of waiting jobs too, so an equal record of another schema version does not.
-   */
-  private void checkRefusalOfAnEqualRecord(Consumer<ChangingStore> snapshot) {
-    Throwable refusal = catchThrowable(() -> snapshot.accept(trial.batches));
-    assertThat(refusal).hasMessageContaining(": 1 of them");
-    String key =
-        refusal.getCause().getMessage().replaceAll(".* the key (\\w+) at .*", "{'id':'$1',");
-    List<String> rows = new ArrayList<>();
-    for (Site site : List.of(control, trial)) {
-      site.process.publish(Mode.AUTO);
-      site.batches.table().stream().filter(row -> row.startsWith(key)).forEach(rows::add);
-      site.batches.submit(Submission.fresh().withKind(Submission.Kind.CONFIRMED_RESET), ANCHOR);
-    }
-    assertThat(rows).as("%s", steps).hasSize(2).containsOnly(rows.get(0));
-    assertThat(schemaVersionOf(trial)).isGreaterThan(schemaVersionOf(control));
-  }
-
-  private static int schemaVersionOf(Site site) {
-    Store store = site.process.store;
-    return Schemas.in(store).of(Jobs.current(store).input(Optional.of("rows"))).number();
-  }
-
-  private static String refusalBy(Site site, Consumer<ChangingStore> batch) {
+  private static String answerOf(Site site, Function<ChangingStore, Submitted> request) {
     try {
-      batch.accept(site.batches);
-      return "";
+      Submitted done = request.apply(site.batches);
+      return List.of(done.inputVersion(), done.skipped(), done.refetch().urls()).toString();
     } catch (BatchRefusedException e) {
       return e.getMessage();
     }
+  }
+
+  private static List<List<String>> tablesOf(Site site) {
+    Store store = site.process.store;
+    return List.of(
+        site.batches.table(),
+        site.batches.linesOf(Split.of(store, store.head().number(), "seen", 0, 1)));
   }
 
   private String any(String... choices) {

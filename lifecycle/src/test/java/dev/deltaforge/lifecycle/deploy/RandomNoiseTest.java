@@ -82,9 +82,10 @@ class RandomNoiseTest {
       return dated < kept.dated ? kept : with(dated, kept.isAside && html().equals(kept.html()));
     }
 
-    /** Once the function has changed, every line replaces the validators. */
+    /** Validators from before a change of the function match nothing. */
     Fetch asJsonAfter(Fetch kept) {
-      return new Fetch(host, text, token, kept.dated, era, era == 0 ? kept.archived : null, false);
+      return new Fetch(
+          host, text, token, kept.dated, era, era == kept.era ? kept.archived : null, false);
     }
   }
 
@@ -174,8 +175,7 @@ class RandomNoiseTest {
     } catch (SendAgainException e) {
       assertThat(e)
           .hasMessageFindingMatch(
-              (upload.fetch.era < era ? "changed the function|" : "")
-                  + "expired|exact batch may have");
+              (upload.fetch.era < era ? "changed the function|" : "") + "expired|may have removed");
     }
   }
 

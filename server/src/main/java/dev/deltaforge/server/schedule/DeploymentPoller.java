@@ -1,9 +1,9 @@
 package dev.deltaforge.server.schedule;
 
-import dev.deltaforge.protocol.RunStatus;
-import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.Progress;
+import dev.deltaforge.protocol.RunStatus;
 import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Watch;
 import java.time.Duration;
@@ -120,12 +120,19 @@ final class DeploymentPoller implements AutoCloseable {
 
   private void build() {
     try {
-      Progress progress = new Progress() {
- @Override public void update(RunStatus status) { reporter.building(status); }
+      Progress progress =
+          new Progress() {
+            @Override
+            public void update(RunStatus status) {
+              reporter.building(status);
+            }
 
- @Override public void paused() { reporter.building(null); }
-};
-if (work.buildDeployment(progress)) {
+            @Override
+            public void paused() {
+              reporter.building(null);
+            }
+          };
+      if (work.buildDeployment(progress)) {
         onCutover.run();
       }
     } finally {

@@ -34,6 +34,7 @@ final class UploadContexts {
         Folders.UPLOADS + "/" + Folders.uniqueName(uploadNumber.getAsLong()),
         heads.get(0),
         heads.get(1),
-        heads.get(2));
+        heads.get(2),
+        List.of());
   }
 }

@@ -67,31 +67,73 @@ class RandomOrdersTest {
     final Map<Long, Long> values = new HashMap<>();
     final Set<Long> quarantined = new HashSet<>();
 
+    /** The keys that a snapshot has deleted, and whose value is that of its newest line. */
+    final Set<Long> lacked = new HashSet<>();
+
     Model copy() {
       Model copy = new Model();
       copy.records.putAll(records);
       copy.values.putAll(values);
       copy.quarantined.addAll(quarantined);
+      copy.lacked.addAll(lacked);
       return copy;
     }
 
-    void apply(Change change) {
+    boolean apply(Change change) {
       Item item = (Item) change.record();
       if (change.order().orElse(null) instanceof Long value) {
         if (value < values.getOrDefault(item.id, Long.MIN_VALUE)) {
-          return;
+          return false;
         }
         values.put(item.id, value);
+        lacked.remove(item.id);
+      } else if (!change.deleted() && lacked.remove(item.id)) {
+        values.remove(item.id);
       }
       Item before = change.deleted() ? records.remove(item.id) : records.put(item.id, item);
       if (change.deleted() || !item.equals(before)) {
         quarantined.remove(item.id);
+      }
+      return true;
+    }
+
+    /** Returns whether a key's last word is an upsert that loses to the date of a snapshot. */
+    boolean doubts(List<Change> changes) {
+      Model next = copy();
+      Set<Long> doubtful = new HashSet<>();
+      for (Change change : changes) {
+        long id = ((Item) change.record()).id;
+        if (next.apply(change)) {
+          doubtful.remove(id);
+        } else if (!change.deleted() && next.lacked.contains(id)) {
+          doubtful.add(id);
+        }
+      }
+      return !doubtful.isEmpty();
+    }
+
+    /** Gives the model after a snapshot the values that outlast that, and dates its deletes. */
+    void keepValuesIn(Model next, List<Long> mentioned) {
+      Long newest = next.values.values().stream().max(Long::compare).orElse(null);
+      values.forEach(
+          (id, value) -> {
+            if (!lacked.contains(id) || !mentioned.contains(id)) {
+              next.values.merge(id, value, Math::max);
+            }
+          });
+      lacked.stream().filter(id -> !mentioned.contains(id)).forEach(next.lacked::add);
+      for (long id : records.keySet()) {
+        if (newest != null && !mentioned.contains(id)) {
+          next.values.put(id, newest);
+          next.lacked.add(id);
+        }
       }
     }
 
     Model afterSnapshot(List<Change> lines) {
       Model next = copy();
       next.values.clear();
+      next.lacked.clear();
       lines.forEach(next::apply);
       next.records.keySet().retainAll(idsOf(lines));
       next.quarantined.retainAll(next.records.keySet());
@@ -104,7 +146,10 @@ class RandomOrdersTest {
       return values.keySet().stream()
           .anyMatch(
               id -> {
-                Long given = idsOf(snapshot).contains(id) ? next.values.get(id) : newest;
+                Long given =
+                    idsOf(snapshot).contains(id) && !lacked.contains(id)
+                        ? next.values.get(id)
+                        : newest;
                 return given != null
                     && given < values.get(id)
                     && !Objects.equals(records.get(id), next.records.get(id));
@@ -201,6 +246,10 @@ class RandomOrdersTest {
 
   private void submitChanges() {
     List<Change> changes = Stream.generate(this::anyChange).limit(1 + random.nextInt(8)).toList();
+    if (model.doubts(changes)) {
+      assertThatThrownBy(() -> driver.submit(INPUT, changes)).hasMessageContaining("may be late");
+      return;
+    }
     driver.submit(INPUT, changes);
     changes.forEach(model::apply);
   }
@@ -233,7 +282,7 @@ class RandomOrdersTest {
       driver.submitSnapshot(INPUT, lines);
     } else {
       submitUnconfirmed(lines);
-      model.values.forEach((id, value) -> next.values.merge(id, value, Math::max));
+      model.keepValuesIn(next, idsOf(lines));
     }
     model = next;
   }

@@ -1,6 +1,8 @@
 package dev.deltaforge.engine.operator.input;
 
+import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.graph.InputLayout;
+import dev.deltaforge.engine.batch.OrderEvent;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.input.BasisRecords;
 import dev.deltaforge.engine.input.DeclaredOrder;
@@ -18,12 +20,16 @@ import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.ShardInput;
+import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.errors.Damage;
+import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.Cursor;
+import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
+import dev.deltaforge.zset.ZSetCursor;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -72,6 +78,9 @@ public final class InputCoordinator
   /** By input, its {@link IdleMarkers#currentBasis}. */
   private final Map<String, Long> currentBases = new HashMap<>();
 
+  /** By input, what {@link #namingQuarantined} makes of its operations. */
+  private final Map<String, PendingOperations> operations = new HashMap<>();
+
   private final InputChange found = new InputChange();
   private final InputChange mapped = new InputChange();
 
@@ -79,6 +88,7 @@ public final class InputCoordinator
   public InputCoordinator(Context run, List<InputLayout> inputs, PendingInput pending) {
     this.run = run;
     this.pending = pending;
+    inputs.forEach(input -> operations.put(input.name(), namingQuarantined(input)));
     pending.operations().forEach(this::assignParts);
     chooseInPlace();
     bulk =
@@ -267,7 +277,38 @@ public final class InputCoordinator
   }
 
   private PendingOperations operationsOf(String input) {
-    return pending.operations().getOrDefault(input, PendingOperations.EMPTY);
+    return operations.getOrDefault(input, PendingOperations.EMPTY);
+  }
+
+  /**
+   * A release of all records, and the date of a snapshot, also reach the quarantined records that
+   * no line names.
+   */
+  private PendingOperations namingQuarantined(InputLayout input) {
+    PendingOperations given =
+        pending.operations().getOrDefault(input.name(), PendingOperations.EMPTY);
+    boolean releasesAll =
+        given.marks().containsKey(Operation.Revision.ALL.key()) && given.snapshots().isEmpty();
+    boolean isDated =
+        given.orderEvents().stream()
+            .anyMatch(it -> it instanceof OrderEvent.SnapshotEnd end && end.newest().hasValue());
+    if (!releasesAll && !isDated) {
+      return given;
+    }
+
+    Map<String, List<PendingOperations.Mark>> marks = new HashMap<>(given.marks());
+    try (SegmentReader reader = new SegmentReader(run.store().storage())) {
+      ZSetCursor rows = reader.set(run.base().segments(SetNames.quarantined(input.name())));
+      RowReader in = new RowReader();
+      for (int partition = 0; partition < run.store().partitions(); partition++) {
+        for (Cursor row = rows.selectPartition(partition); row.next(); ) {
+          input.keyShape().skip(in.reset(row.row(), Partitions.PREFIX));
+          marks.putIfAbsent(KeyHistory.keyOf(row.row(), in.position()), List.of());
+        }
+      }
+    }
+    return new PendingOperations(
+        given.snapshots(), marks, given.orders(), given.orderEvents(), given.stampedParts());
   }
 
   private static String inputOf(Operator operator) {

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.engine.input.DeclaredOrder;
 import dev.deltaforge.engine.input.PendingInput.PendingOperations;
 import dev.deltaforge.engine.input.QuarantineNote;
 import dev.deltaforge.zset.Cursor;
@@ -18,8 +19,8 @@ import java.util.List;
  * <ul>
  *   <li>A quarantine or a release applies only if it names the key's record or its last line, which
  *       differ after noise. An empty fingerprint names any record.
- *   <li>An upsert replaces whatever was there, and is live unless it repeats the key's last line.
- *       So a record that is sent again stays quarantined.
+ *   <li>An upsert replaces whatever was there, and is live unless it repeats the key's last line in
+ *       the fields of the live job. So a record that is sent again stays quarantined.
  *   <li>A delete, or a snapshot that does not mention the key, removes the record in either state.
  * </ul>
  */
@@ -62,11 +63,15 @@ public final class KeyHistory {
     note = QuarantineNote.of(row);
   }
 
-  /** Takes the key's next line: an upsert with this fingerprint, or a delete if that is null. */
-  public void line(int part, String upserted, long asSent) {
+  /**
+   * Takes the line that has just won: an upsert with this fingerprint, or a delete if that is null.
+   */
+  public void line(int part, String upserted, DeclaredOrder.Key order) {
     advanceTo(part);
     lastPart = part;
-    become(upserted, asSent);
+    note = note != null && upserted != null && order.repeatsLastLine() ? note : null;
+    fingerprint = upserted;
+    sent = order.sent();
   }
 
   /** Applies what follows the key's last line. */
@@ -97,7 +102,9 @@ public final class KeyHistory {
     while (!events.isEmpty() && events.peek().partsBefore() <= part) {
       PendingOperations.Event event = events.poll();
       if (event instanceof PendingOperations.Snapshot snapshot && lastPart < snapshot.firstPart()) {
-        become(null, 0);
+        note = null;
+        fingerprint = null;
+        sent = 0;
       } else if (event instanceof PendingOperations.Mark mark && isNamedBy(mark.fingerprint())) {
         boolean repeatsQuarantine = note != null && mark.note() != null;
         note = repeatsQuarantine ? note : mark.note();
@@ -108,11 +115,5 @@ public final class KeyHistory {
   private boolean isNamedBy(String name) {
     return fingerprint != null
         && (name.isEmpty() || name.equals(fingerprint) || name.startsWith(HEX.toHexDigits(sent)));
-  }
-
-  private void become(String next, long asSent) {
-    note = next != null && asSent == sent ? note : null;
-    fingerprint = next;
-    sent = asSent;
   }
 }

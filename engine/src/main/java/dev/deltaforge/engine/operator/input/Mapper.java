@@ -205,8 +205,6 @@ public record Mapper<T>(
     /** What the row of the fingerprints has of the last new record's result. It may be empty. */
     private final RowWriter resultHash = new RowWriter();
 
-    
-
     private final FailedRecords failed = new FailedRecords(input(), name(), key);
     private final InputStore kept;
     private final BasisRecords.Reader bases;

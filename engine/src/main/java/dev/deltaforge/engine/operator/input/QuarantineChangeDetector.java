@@ -85,7 +85,7 @@ final class QuarantineChangeDetector {
   private KeyHistory replay(String key, GroupCursor lines, Cursor live, Cursor quarantinedRow) {
     int keyEnd = lines.key().length();
     winners.start(lines, quarantinedRow != null ? quarantinedRow : live);
-    KeyHistory history = new KeyHistory(operations, key, winners.sent());
+    KeyHistory history = new KeyHistory(operations, key, winners.key().sent());
     if (quarantinedRow != null) {
       history.startQuarantined(quarantinedRow, keyEnd);
     } else if (live != null) {
@@ -107,7 +107,7 @@ final class QuarantineChangeDetector {
             PendingScan.isUpsert(lastLine)
                 ? KeyHistory.fingerprintAt(lastLine.bytes(), PendingScan.PLACE)
                 : null,
-            winners.sent());
+            winners.key());
       }
     }
     winners.finish(lines.key());

@@ -116,9 +116,9 @@ final class WinningLines {
         PendingScan.partOf(line), PendingScan.lineOf(line), line.row(), placeEnd, line.length());
   }
 
-  /** Returns the key's {@link KeyOrder#ownValidator}. */
-  long sent() {
-    return order.ownValidator();
+  /** Returns the key that was last started. */
+  DeclaredOrder.Key key() {
+    return key;
   }
 
   /** Ends the key, after its last line. */

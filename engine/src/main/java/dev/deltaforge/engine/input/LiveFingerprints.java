@@ -1,0 +1,78 @@
+package dev.deltaforge.engine.input;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.batch.Fingerprints;
+import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
+import dev.deltaforge.engine.schema.BodyFormat.BodyProjector;
+import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.zset.Partitions;
+import java.io.Serializable;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Compares records as the live job sees them. A stored fingerprint covers the fields that were kept
+ * when its line came, which may since have been dropped, or be those of a job that never went live.
+ * So equal records of two schema versions may have different ones. For one thread.
+ */
+public final class LiveFingerprints {
+  private final InputSchema schema;
+  private final Fingerprints fingerprints;
+  private final Map<Integer, BodyProjector> byVersion = new HashMap<>();
+
+  public LiveFingerprints(InputSchema schema, byte[] secret) {
+    this.schema = schema;
+    fingerprints = new Fingerprints(secret);
+  }
+
+  /** Returns the first half of the fingerprint that a record's line would get in this version. */
+  public long of(RowWriter record, int keyEnd, int version) {
+    RowWriter body =
+        byVersion
+            .computeIfAbsent(version, it -> new BodyProjector(schema, it))
+            .project(record.bytes(), keyEnd + PartLayout.FINGERPRINT, record.length());
+    fingerprints
+        .add(record.bytes(), Partitions.PREFIX, keyEnd)
+        .addCondensed(body.bytes(), 0, body.length());
+    return ByteBuffer.wrap(fingerprints.finish()).getLong();
+  }
+
+  /**
+   * The schema versions of a pending batch.
+   *
+   * @param stored the one in which its lines were parsed
+   * @param live that of the job which was live then. It is the batch that decides, so that the live
+   *     job and a build agree
+   */
+  public record Versions(int stored, int live) implements Serializable {
+    /** Returns those of one input's batches, from each part on at which they change. */
+    static NavigableMap<Integer, Versions> in(List<Batch> batches) {
+      NavigableMap<Integer, Versions> all = new TreeMap<>();
+      int parts = 0;
+      for (Batch batch : batches) {
+        var next =
+            new Versions(
+                BatchContent.versionOf(batch.content()),
+                BatchContent.liveVersionOf(batch.content()));
+        if (!batch.parts().isEmpty()
+            && (all.isEmpty() || !all.lastEntry().getValue().equals(next))) {
+          all.put(parts, next);
+        }
+        parts += batch.parts().size();
+      }
+      return all;
+    }
+
+    /** Returns whether the fingerprints of these batches' lines do not compare as they are. */
+    static boolean differIn(Collection<Versions> all) {
+      return all.size() > 1 || all.stream().anyMatch(it -> it.stored != it.live);
+    }
+  }
+}

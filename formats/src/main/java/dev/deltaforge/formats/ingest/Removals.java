@@ -1,0 +1,216 @@
+package dev.deltaforge.formats.ingest;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.errors.Damage;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.zset.Segment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+
+/**
+ * Remembers which keys have lost their records in recent batches, by a delete, an exact line, a
+ * snapshot or a rollback. Noise must not stand for such a record. It holds hashes of keys, and
+ * reads each batch once. Thread-safe.
+ */
+final class Removals {
+  private static final long MOST_KEYS = LocalAcceptor.HEAP_BYTES / 64 / 100;
+  private static final String ANY_INPUT = "";
+
+  private final Store store;
+  private final Map<String, OfInput> byInput = new ConcurrentHashMap<>();
+
+  /**
+   * By input, or for any, the last batch that is known to remove all records, until it is
+   * published.
+   */
+  private final Map<String, Long> ofAll = new ConcurrentHashMap<>();
+
+  private final Cache<String, Boolean> refused =
+      Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
+  private final Cache<Segment, long[]> deletes =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(LocalAcceptor.HEAP_BYTES / 128)
+          .<Segment, long[]>weigher((index, all) -> 400 + Long.BYTES * all.length)
+          .build();
+
+  /** The receipts of so many batches have been seen. */
+  private long receiptsSeen = -1;
+
+  Removals(Store store) {
+    this.store = store;
+  }
+
+  /**
+   * Returns the inputs whose noise this batch would be refused for. The empty name stands for all.
+   */
+  List<String> wholeLinesFor(String id) {
+    if (hasRefused(id)) {
+      return List.of(ANY_INPUT);
+    }
+    followReceipts();
+    if (!ofAll.isEmpty()) {
+      long published = store.head().inputVersion();
+      ofAll.values().removeIf(batch -> batch <= published);
+    }
+    return List.copyOf(ofAll.keySet());
+  }
+
+  static boolean includes(List<String> inputs, String input) {
+    return inputs.contains(input) || inputs.contains(ANY_INPUT);
+  }
+
+  /** Has the next try at this batch keep its lines whole, whether or not it asks for that. */
+  void noteRefusal(String id) {
+    refused.put(id, true);
+  }
+
+  boolean hasRefused(String id) {
+    return refused.getIfPresent(id) != null;
+  }
+
+  /** This only spares refusals, so it may miss a batch. */
+  private synchronized void followReceipts() {
+    long accepted = store.knownAccepted();
+    long from = receiptsSeen < 0 ? store.head().inputVersion() : receiptsSeen;
+    for (Receipt batch : store.knownReceiptsAfter(from).orElse(List.of())) {
+      for (Receipt share : batch.byInput()) {
+        Batch.Kind kind = Batch.Kind.ofContent(share.content());
+        if (kind == Batch.Kind.ROLLBACK || kind == Batch.Kind.SNAPSHOT) {
+          ofAll.merge(share.input(), batch.number(), Math::max);
+        }
+      }
+    }
+    receiptsSeen = accepted;
+  }
+
+  /** Takes the hashes of the keys that a part deletes, from someone who has just read it. */
+  void noteDeletes(Part part, long[] keys) {
+    deletes.put(part.index(), keys);
+  }
+
+  /**
+   * Returns the hashes of the keys whose records a batch removes, or nothing if that may be any. So
+   * it is also if more than {@code mostLines} would have to be read.
+   */
+  Optional<long[]> by(Batch batch, InputKeys keys, long mostLines) {
+    LongStream.Builder all = LongStream.builder();
+    for (Batch share : Batch.byInput(List.of(batch))) {
+      boolean isOurs = share.input().equals(keys.input());
+      if (share.kind() == Batch.Kind.ROLLBACK || (isOurs && share.snapshot())) {
+        return Optional.empty();
+      } else if (!isOurs) {
+        continue;
+      }
+      boolean isExact = RedactionGuard.isExact(share.content());
+      Function<Part, long[]> known = part -> isExact ? null : deletes.getIfPresent(part.index());
+      long unread =
+          share.parts().stream().filter(it -> known.apply(it) == null).mapToLong(Part::lines).sum();
+      if (unread > (isExact ? Math.min(mostLines, MOST_KEYS) : mostLines)) {
+        return Optional.empty();
+      }
+      Function<Part, long[]> get =
+          part -> Objects.requireNonNullElseGet(known.apply(part), () -> read(part, keys, isExact));
+      Optional<List<long[]>> found =
+          Damage.unlessDamaged(
+              () ->
+                  unread == 0
+                      ? share.parts().stream().map(get).toList()
+                      : store.storage().each(share.parts(), get));
+      if (found.isEmpty()) {
+        return Optional.empty();
+      }
+      found.get().forEach(hashes -> LongStream.of(hashes).forEach(all));
+    }
+    return Optional.of(all.build().toArray());
+  }
+
+  private long[] read(Part part, InputKeys keys, boolean isExact) {
+    LongStream.Builder found = LongStream.builder();
+    keys.forEachLine(
+        List.of(part),
+        (line, keyEnd) -> {
+          PartLayout.Kind kind = PartLayout.kindOf(line.row(), keyEnd, line.length());
+          if (kind == PartLayout.Kind.DELETE || (isExact && kind == PartLayout.Kind.UPSERT)) {
+            found.add(InputKeys.hashOf(InputKeys.keyOf(line, PartLayout.HEADER, keyEnd)));
+          }
+        });
+    long[] hashes = found.build().toArray();
+    if (!isExact) {
+      noteDeletes(part, hashes);
+    }
+    return hashes;
+  }
+
+  /** Whether any of some keys has lost its record, as far as the first so many batches go. */
+  record Verdict(long upTo, boolean isRemoved) {}
+
+  /**
+   * Judges the batches after an input version, or returns nothing if those are no longer all known.
+   *
+   * @param hashes sorted, or null for all keys
+   */
+  Optional<Verdict> after(long inputVersion, InputKeys keys, long[] hashes) {
+    return byInput
+        .computeIfAbsent(keys.input(), any -> new OfInput())
+        .after(inputVersion, keys, hashes);
+  }
+
+  /** The removals by the batches after {@code from}, up to {@code upTo}. */
+  private final class OfInput {
+    private static final int BATCHES_AT_ONCE = 1000;
+
+    private final Map<Long, Long> lastOfKey = new HashMap<>();
+    private long from;
+    private long upTo = -1;
+    private long lastOfAll;
+    private long lastOfAny;
+
+    synchronized Optional<Verdict> after(long inputVersion, InputKeys keys, long[] hashes) {
+      if (inputVersion > upTo) {
+        lastOfKey.clear();
+        from = inputVersion;
+        upTo = inputVersion;
+      }
+      for (long accepted = store.knownAccepted(); upTo < accepted; ) {
+        for (Batch batch : store.batches(upTo, Math.min(accepted, upTo + BATCHES_AT_ONCE))) {
+          add(upTo + 1, by(batch, keys, Long.MAX_VALUE).orElse(null), keys.input());
+          upTo++;
+        }
+      }
+      boolean isRemoved =
+          lastOfAll > inputVersion
+              || (lastOfAny > inputVersion
+                  && (hashes == null
+                      || LongStream.of(hashes)
+                          .anyMatch(it -> lastOfKey.getOrDefault(it, 0L) > inputVersion)));
+      return Optional.of(new Verdict(upTo, isRemoved)).filter(it -> inputVersion >= from);
+    }
+
+    private void add(long batch, long[] hashes, String input) {
+      if (hashes != null && lastOfKey.size() + hashes.length > MOST_KEYS) {
+        from = Math.max(from, Math.min(upTo, store.head().inputVersion()));
+        lastOfKey.values().removeIf(it -> it <= from);
+      }
+      if (hashes == null || lastOfKey.size() + hashes.length > MOST_KEYS) {
+        lastOfKey.clear();
+        lastOfAll = batch;
+        ofAll.merge(input, batch, Math::max);
+      } else if (hashes.length > 0) {
+        LongStream.of(hashes).forEach(it -> lastOfKey.put(it, batch));
+        lastOfAny = batch;
+      }
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package dev.deltaforge.lifecycle.deploy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.engine.job.InputFunction;
+import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.QuarantineRequest;
+import dev.deltaforge.protocol.Submission;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Only the fields of the live job say whether two records are equal, and whether a line is sound.
+ */
+class LiveFieldsTest {
+  private static final String PLAIN = "record Row(BigDecimal id, String v) {}";
+  private static final String WIDER =
+      "record Row(BigDecimal id, String v, Optional<String> lang) {}";
+  private static final String NUMBERED =
+      "record Row(BigDecimal id, String v, Optional<Long> lang) {}";
+  private static final String LINE = "{'id':1.50,'v':'a','lang':'en','at':20}";
+
+  @TempDir Path folder;
+  private ChangingStore site;
+
+  @BeforeEach
+  void open() {
+    site = new ChangingStore(folder);
+  }
+
+  @AfterEach
+  void close() {
+    site.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aQuarantineOutlastsADroppedField(boolean isPublished) {
+    start(WIDER);
+    quarantine();
+    if (isPublished) {
+      published();
+    }
+    site.deployOrdered(PLAIN, "at");
+    site.build(() -> {});
+
+    site.submit(LINE);
+    assertThat(published()).isEmpty();
+
+    site.submit(LINE.replace("'a'", "'b'"));
+    assertThat(published()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aQuarantineOutlastsTheFieldOfAWaitingJob(boolean goesLive) {
+    start(PLAIN);
+    quarantine();
+    site.deployOrdered(WIDER, "at");
+
+    site.submit(LINE);
+    assertThat(published()).isEmpty();
+    if (goesLive) {
+      site.build(() -> {});
+    } else {
+      cancel();
+    }
+    site.submit(LINE);
+    assertThat(published()).isEmpty();
+
+    site.submit(LINE.replace("'en'", "'de'"));
+    assertThat(published()).hasSize(goesLive ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSnapshotMayRepeatARecordAtALesserValue(boolean isCancelled) {
+    start(PLAIN);
+    site.deployOrdered(WIDER, "at");
+    if (isCancelled) {
+      site.submit(LINE);
+      cancel();
+    }
+    Submission.Kind kind = Submission.Kind.SNAPSHOT;
+    String older = LINE.replace("20", "10");
+
+    site.submit(Submission.fresh().withKind(kind), older);
+
+    assertThatThrownBy(
+            () -> site.submit(Submission.fresh().withKind(kind), older.replace("'a'", "'b'")))
+        .hasMessageContaining("would undo");
+  }
+
+  @Test
+  void aCancelledFieldBindsNeitherBatchesNorJobs() {
+    start(PLAIN);
+    site.deployOrdered(NUMBERED, "at");
+    Submission batch = Submission.fresh();
+    site.submit(batch, "{'id':2,'v':'b','lang':7,'at':1}");
+    cancel();
+
+    site.submit("{'id':3,'v':'c','lang':'de','at':1}");
+    assertThat(site.submit(batch, "{'id':2,'v':'b','lang':7,'at':1}").duplicate()).isTrue();
+    site.deployOrdered(WIDER, "at");
+    site.submit("{'id':4,'v':'d','lang':'fr','at':1}");
+    site.build(() -> {});
+
+    assertThat(published())
+        .containsExactly(
+            "{'id':1.50,'v':'a','lang':null}",
+            "{'id':2,'v':'b','lang':null}",
+            "{'id':3,'v':'c','lang':null}",
+            "{'id':4,'v':'d','lang':'fr'}");
+    assertThat(site.verify(Jobs.current(site.store))).isTrue();
+  }
+
+  @Test
+  void theSameJobMayComeAgainAndGetsWhatWasStoredForIt() {
+    start(PLAIN);
+    site.deployOrdered(WIDER, "at");
+    site.submit(LINE);
+    cancel();
+    site.submit("{'id':3,'v':'c','at':1}");
+
+    site.deployOrdered(WIDER, "at");
+    site.build(() -> {});
+
+    assertThat(published()).contains("{'id':1.50,'v':'a','lang':'en'}");
+  }
+
+  @Test
+  void anotherShapeOfAFunctionsRecordOrResultNeedsConsent() {
+    String types =
+        "record Row(String id, @dev.deltaforge.api.codec.Named(\"%s\") String one, @dev.deltaforge.api.codec.Named(\"%s\") String two) {} record Seen(String id, %s String text) {}";
+    String calls = ".readAs(Seen.class, it -> new Seen(it.id(), it.one()))";
+    site.deployUnchecked(types.formatted("a", "b", ""), calls);
+    site.submit("{'id':'x','a':'1','b':'2'}");
+    published();
+
+    for (String other :
+        List.of(
+            types.formatted("b", "a", ""),
+            types.formatted("a", "b", "@dev.deltaforge.api.codec.Descending"))) {
+      assertThatThrownBy(() -> site.deployUnchecked(other, calls))
+          .hasMessageContaining("--reread rows");
+    }
+  }
+
+  @Test
+  void aHashByTheRulesOfAnEarlierReleaseNeedsNoConsent() {
+    String types = "record Row(String id) {}";
+    String calls = ".readAs(Row.class, it -> it)";
+    site.deployUnchecked(types, calls);
+    site.submit("{'id':'x'}");
+    published();
+    String record = new String(site.store.deployment().orElseThrow(), UTF_8);
+    long hash = InputFunction.of(Jobs.current(site.store), "rows").hash();
+    assertThat(record).contains("" + hash);
+    site.store.deploy(record.replace("" + hash, "7").getBytes(UTF_8));
+
+    assertThat(InputFunction.of(site.deployUnchecked(types, calls), "rows"))
+        .isEqualTo(new InputFunction(7, 0));
+  }
+
+  private void start(String row) {
+    site.deployOrdered(row, "at");
+    site.submit(LINE);
+    published();
+  }
+
+  private void quarantine() {
+    site.quarantines().quarantine(QuarantineRequest.of("rows", List.of("1.5")));
+  }
+
+  private void cancel() {
+    assertThat(new Deployments(site.store).cancel(Long.MAX_VALUE)).isTrue();
+  }
+
+  private List<String> published() {
+    site.run(new Deployments(site.store).publisher().orElseThrow(), Mode.INCREMENTAL);
+    return site.table();
+  }
+}
