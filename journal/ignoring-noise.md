@@ -21,7 +21,7 @@ We have not measured the first and the third side by side. By the profile, stori
 - **A noise marker has the kept record's fingerprint,** so runs and clean-up treat it as any marker. Quarantines and revisits go by [the line that was sent](#what-was-last-sent).
 - **The cutover fences the batch log.** To check the function on acceptance is not enough, since a writer may stall after the check. `qa/model/noise.pml` has that variant.
 - **The function runs only in a process that can be ended.** A lone server forwards uploads to its child, and has it parse the inbox too. For lines that a server parses by itself, such as a source's, it sends the child or an ingest process only those whose bytes have changed. Parsing tasks have no fingerprints, so a cluster without ingest processes keeps all lines whole.
-- **A changed page is parsed once** on a lone server, whose child keeps the result for the run. On a cluster another process maps it, and parses it again for 1% of a noisy day. A full run never uses those results, and so shows a function that is not pure.
+- **A changed page is parsed twice,** by its upload and by the run, for 1% of a noisy day. A lone server once kept the upload's result, which [gave wrong rows](bugs/an-uploads-result-serves-another-job-or-input.md).
 - **`webindex` declares `Extract`,** and not its parsed page, since real sites put tokens in the fragments of their links.
 
 ## What was last sent

@@ -1,5 +1,7 @@
 # A job that is not live
 
+**Partly replaced** by [Only the live job judges](live-fields.md).
+
 An independent review found six ways in which a job that was building, failed, cancelled or retired harmed the live one. Two of them gave wrong tables:
 a new delete marker turned deletes into upserts, and an upgrade made a cancelled job live. Three fixes needed a design.
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
+import dev.deltaforge.protocol.RunStatus;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -165,6 +167,34 @@ class HeldDeploymentsTest {
       await(() -> !holds().isEmpty());
       deploy("fox", "wasp");
       await(() -> !holds().isEmpty());
+      one.deployments.approve(holds().get(0).id());
+
+      assertThat(build.join()).isPresent();
+    } finally {
+      server.stop();
+    }
+  }
+
+  @Test
+  void aHeldBuildSaysThatItHasPaused() throws InterruptedException {
+    deploy("fox", "wasp");
+    DeploymentRunner server = one.deploymentRunner();
+    var isPaused = new AtomicBoolean();
+    Progress progress =
+        new Progress() {
+          @Override
+          public void update(RunStatus status) {
+            isPaused.set(false);
+          }
+
+          @Override
+          public void paused() {
+            isPaused.set(true);
+          }
+        };
+    var build = CompletableFuture.supplyAsync(() -> server.buildInBackground(progress));
+    try {
+      await(() -> isPaused.get() && !holds().isEmpty());
       one.deployments.approve(holds().get(0).id());
 
       assertThat(build.join()).isPresent();
