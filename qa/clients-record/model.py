@@ -27,9 +27,10 @@ def digest(rows: Iterable[Row]) -> int:
     return sum(int.from_bytes(hashlib.blake2b(json.dumps(row).encode(), digest_size=8).digest()) for row in rows)
 
 
-def apply(records: Input, lines: Iterable[tuple[str, int, str | None, int]], redacted_in: int) -> None:
+def apply(records: Input, lines: Iterable[tuple[str, int | None, str | None, int]], redacted_in: int) -> None:
     for url, at, content, _ in lines:
-        before = records.get(url, Record(at, None, 0))
+        before = records.get(url, Record(0, None, 0))
+        at = before.at if at is None else at
         if at >= before.at:
             records[url] = Record(at, content, redacted_in or before.redacted_in)
 

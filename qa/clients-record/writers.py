@@ -18,7 +18,7 @@ DEPLOYMENTS = [(3, ""), (5, ""), (5, "x"), (2, "x"), (4, "y")]
 
 class Line(NamedTuple):
     url: str
-    at: int
+    at: int | None
     content: str | None
     token: int
 
@@ -81,7 +81,8 @@ class Writers:
             self._takers = [url.removeprefix("http://") for url in reply.json()["urls"]]
 
     def submit(self, lines: list[Line], does: str = "lines") -> str:
-        """One batch in five goes to two processes at once."""
+        """One batch in five goes to two processes at once. A redaction has no order value, so it cannot lose."""
+        lines = [it._replace(at=None) for it in lines] if does == "exact" else lines
         batch = self._announce(does, lines=lines)
         body, headers = body_of(lines), {"DeltaForge-Exact": "true"} if does == "exact" else {}
 

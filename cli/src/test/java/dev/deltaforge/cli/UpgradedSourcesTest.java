@@ -191,6 +191,15 @@ class UpgradedSourcesTest extends SourceCase {
     }
   }
 
+  @Test
+  void aNewFieldEndsNoQuarantineUnasked() throws IOException {
+    followATable();
+    json("quarantine", store, "a");
+    widen(store);
+
+    sync(store).failed(2, "quarantined by hand", "--confirm overwrite");
+  }
+
   private void followATable() throws IOException {
     upstream = init("upstream");
     widen(upstream);

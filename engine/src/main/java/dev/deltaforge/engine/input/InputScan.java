@@ -22,7 +22,8 @@ import java.util.Optional;
 
 /**
  * Reads the current or the quarantined records that a version keeps of one input, in the input's
- * newest schema. It can be cut by partitions and sent to a task; the caller walks the stored rows.
+ * newest schema, or in that of an earlier job if it has a field that was dropped. It can be cut by
+ * partitions and sent to a task; the caller walks the stored rows.
  */
 public final class InputScan implements Serializable {
   private static final long serialVersionUID = 1;
@@ -30,6 +31,7 @@ public final class InputScan implements Serializable {
   private final String input;
   private final boolean ofQuarantined;
   private final InputSchema schema;
+  private final Shape.Struct shape;
   private final List<BlobFile> blobs;
 
   private final KeptOrder order;
@@ -60,8 +62,10 @@ public final class InputScan implements Serializable {
       String input,
       boolean ofQuarantined,
       InputSchema schema,
+      Shape.Struct shape,
       List<BlobFile> blobs,
       KeptOrder order) {
+    this.shape = shape;
     this.order = order;
     this.input = input;
     this.ofQuarantined = ofQuarantined;
@@ -80,26 +84,36 @@ public final class InputScan implements Serializable {
             ? null
             : new KeptOrder(field, input.deleteMarker(), stamps, quarantined);
     return new InputScan(
-        input.name(), false, schema, state.blobFiles(SetNames.records(input.name())), order);
+        input.name(),
+        false,
+        schema,
+        schema.hasAllFieldsOf(input.shape()) ? schema.current() : input.shape(),
+        state.blobFiles(SetNames.records(input.name())),
+        order);
   }
 
   /** As {@link #ofCurrent}. */
   public static InputScan ofQuarantined(Store store, State state, String job, Input<?> input) {
     InputSchema schema = new BatchSchema(store, job, input).preview();
     return new InputScan(
-        input.name(), true, schema, state.blobFiles(SetNames.quarantined(input.name())), null);
+        input.name(),
+        true,
+        schema,
+        schema.current(),
+        state.blobFiles(SetNames.quarantined(input.name())),
+        null);
   }
 
   /** Returns the fields that every record is read as. */
   public Shape.Struct shape() {
-    return schema.current();
+    return shape;
   }
 
   /** Returns the share of the partitions from {@code first} to {@code last}. */
   public InputScan within(int first, int last) {
     List<BlobFile> own = blobs.stream().filter(file -> file.overlaps(first, last)).toList();
     return new InputScan(
-        input, ofQuarantined, schema, own, order == null ? null : order.within(first, last));
+        input, ofQuarantined, schema, shape, own, order == null ? null : order.within(first, last));
   }
 
   /** Returns how many bytes it has to read besides the segments. */
@@ -119,7 +133,7 @@ public final class InputScan implements Serializable {
   /** Takes stored rows, best in ascending order. For one thread. Each call reuses its buffer. */
   public final class Reader {
     private final Shape.Struct key = schema.key();
-    private final RecordDecoder decoder = new RecordDecoder(schema, schema.current(), key);
+    private final RecordDecoder decoder = new RecordDecoder(schema, shape, key);
     private final BlobReader bodies;
     private final RowReader in = new RowReader();
     private final RowWriter record = new RowWriter();

@@ -204,6 +204,14 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
         name, first -> new JobLoader(bundle, classPath, files, caller, root));
   }
 
+  /** Returns the module that has this loader, unless that is the job itself or no module. */
+  public Optional<String> moduleOf(ClassLoader loader) {
+    return root.modules.entrySet().stream()
+        .filter(it -> it.getValue().equals(loader) && !it.getKey().equals(Modules.CONTEXT))
+        .map(Map.Entry::getKey)
+        .findAny();
+  }
+
   private Map<String, Path> pathsOfFiles() {
     Map<String, Path> paths = new TreeMap<>();
     files.forEach((name, copy) -> paths.put(name, copy.path()));

@@ -171,6 +171,19 @@ public record InputSchema(
     return has(version) && !abandoned.containsKey(version);
   }
 
+  /** Returns whether new batches keep every field of a record type. */
+  public boolean hasAllFieldsOf(Shape.Struct other) {
+    return SchemaEvolution.hasAllFields(current(), other);
+  }
+
+  /** Returns false once a field has been dropped. */
+  public boolean hasAllFieldsOfEveryVersion() {
+    return IntStream.range(0, versions.size())
+        .filter(this::bindsJobs)
+        .mapToObj(versions::get)
+        .allMatch(this::hasAllFieldsOf);
+  }
+
   /** Returns whether a job that declares this input can read all versions. */
   public boolean suits(Input<?> input) {
     return problemWith(input).isEmpty();

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /** Which of a job's modules differ from those that made a state, and how. */
-final class ModuleChanges {
+public final class ModuleChanges {
   private final Modules modules;
   private final Dependencies dependencies;
   private final Map<String, Optional<String>> changes = new HashMap<>();
@@ -28,6 +28,11 @@ final class ModuleChanges {
     for (Modules.Entry module : modules.all()) {
       changes.put(module.name(), changeOf(module, ofAll));
     }
+  }
+
+  /** Returns whether the job agrees on all that one of its modules has used to make a state. */
+  public static boolean keeps(JobCode job, State state, String module) {
+    return !new ModuleChanges(job, state).hasChanged(module);
   }
 
   private Optional<String> changeOf(Modules.Entry module, Optional<String> ofAll) {

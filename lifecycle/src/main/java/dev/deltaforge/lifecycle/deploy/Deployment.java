@@ -203,11 +203,12 @@ record Deployment(
   boolean isUpgrade(Deployment old, CandidateJob job) {
     Optional<ModuleDescriptor.Version> deployed =
         releaseOf(old.jars.stream().map(BundleFile::at).toList());
-    boolean older =
-        deployed
-            .flatMap(then -> releaseOf(job.jars()).filter(now -> now.compareTo(then) < 0))
-            .isPresent();
-    return !older && !codes.contains(job.code());
+    int order =
+        deployed.flatMap(then -> releaseOf(job.jars()).map(now -> now.compareTo(then))).orElse(0);
+    // The code may have come only with another job, such as a preview, that never went live.
+    boolean wasNeverTried =
+        order > 0 && rollout.phase() == Phase.FAILED && !origin.equals(old.origin);
+    return wasNeverTried || (order >= 0 && !codes.contains(job.code()));
   }
 
   /** Throws if {@code graph} would read or write an input's records in another format. */

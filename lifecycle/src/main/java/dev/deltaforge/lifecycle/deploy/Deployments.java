@@ -6,6 +6,8 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.job.LoadedJobs;
 import dev.deltaforge.engine.job.Region;
+import dev.deltaforge.engine.schema.BatchSchema;
+import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -115,6 +117,28 @@ public record Deployments(Store store) {
     return input.filter(newest::hasInput).isPresent()
         ? newest
         : Jobs.live(store).filter(live -> input.map(live::hasInput).orElse(true)).orElse(newest);
+  }
+
+  /**
+   * As the other {@code declaring}, but the version's own job if the input has since lost one of
+   * its fields.
+   */
+  public JobCode declaring(String input, JobCode newest, Version version) {
+    JobCode latest = declaring(input, newest);
+    if (!latest.hasInput(input)
+        || JobIdentity.areOfOneDeployment(version.job(), latest.identity())) {
+      return latest;
+    }
+    InputSchema schema =
+        new BatchSchema(store, latest.identity(), latest.input(Optional.of(input))).preview();
+    return schema.hasAllFieldsOfEveryVersion()
+        ? latest
+        : makerOf(version)
+            .filter(
+                it ->
+                    it.hasInput(input)
+                        && !schema.hasAllFieldsOf(it.input(Optional.of(input)).shape()))
+            .orElse(latest);
   }
 
   /** Returns {@code newest} or, if that lacks the input, the latest remembered job that has it. */

@@ -2,19 +2,28 @@ package dev.deltaforge.lifecycle.deploy;
 
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.input.ReadFunction;
+import dev.deltaforge.engine.job.Bundle;
+import dev.deltaforge.engine.job.BundleFile;
 import dev.deltaforge.engine.job.InputFunction;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobLoader;
+import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.engine.run.NoiseReport;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
 import dev.deltaforge.errors.Usage;
+import dev.deltaforge.lifecycle.backfill.ModuleChanges;
 import dev.deltaforge.lifecycle.costly.FunctionHasher;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -29,9 +38,13 @@ final class InputFunctions {
   private final Map<String, Long> hashes = new TreeMap<>();
 
   private final Set<String> reread = new HashSet<>();
+  private final Graph graph;
+  private final String className;
 
   /** Takes the hashes of a job that has just been defined from its jars. */
   InputFunctions(Graph graph, String className) {
+    this.graph = graph;
+    this.className = className;
     for (Input<?> input : graph.inputs()) {
       hashes.put(
           input.name(),
@@ -73,7 +86,7 @@ final class InputFunctions {
               live.exists()
                       && own != 0
                       && own != live.hash()
-                      && own == hashAnew(store, last.orElseThrow(), input)
+                      && isThatOf(store, last.orElseThrow(), input, head)
                   ? live.hash()
                   : own;
           InputFunction next = new InputFunction(hash, live.since());
@@ -93,14 +106,57 @@ final class InputFunctions {
     return all;
   }
 
-  /** Returns the live function's hash by this release's rules, or 0 if its job does not load. */
-  private static long hashAnew(Store store, Deployment last, String input) {
+  /**
+   * Returns whether an input has the live job's function, although their hashes differ. An earlier
+   * release may have hashed it by other rules, or the hash may be that of whole jars.
+   */
+  private boolean isThatOf(Store store, Deployment last, String input, Version head) {
     Deployment live = Deployments.liveOrNewest(last);
     return new Deployments(store)
         .jobOf(live)
         .flatMap(job -> JobLoader.afresh(job.graph()))
-        .map(graph -> new InputFunctions(graph, live.className()).hashes.get(input))
-        .orElse(0L);
+        .map(old -> new InputFunctions(old, live.className()))
+        .filter(
+            old ->
+                hashes.get(input).equals(old.hashes.get(input))
+                    || (live.isDeploymentOf(head.job())
+                        && keepsModuleOf(input, old, store.state(head.number()))))
+        .isPresent();
+  }
+
+  /**
+   * Returns whether the jobs differ only in classes that the input's module has not loaded, and
+   * cannot.
+   */
+  private boolean keepsModuleOf(String input, InputFunctions old, State state) {
+    JobLoader loader = (JobLoader) graph.loader();
+    JobLoader theirs = (JobLoader) old.graph.loader();
+    Optional<String> module =
+        moduleOf(input).filter(it -> old.moduleOf(input).equals(Optional.of(it)));
+    if (module.isEmpty() || !besidesJars(loader.bundle()).equals(besidesJars(theirs.bundle()))) {
+      return false;
+    }
+    var job = new JobCode("", graph, className, List.of(), PlanFingerprint.NONE, Map.of());
+    List<String> roots = new ArrayList<>(loader.bundle().parameters().values());
+    roots.add(module.get());
+    return ModuleChanges.keeps(job, state, module.get())
+        && !new ModuleReach(loader.jars()).mayDifferFrom(new ModuleReach(theirs.jars()), roots);
+  }
+
+  /** Returns the module whose own code has made the input's function. */
+  private Optional<String> moduleOf(String input) {
+    return graph.inputs().stream()
+        .filter(it -> it.name().equals(input))
+        .flatMap(it -> it.reading().stream())
+        .findAny()
+        .map(ReadFunction::loader)
+        .flatMap(((JobLoader) graph.loader())::moduleOf);
+  }
+
+  private static List<Object> besidesJars(Bundle bundle) {
+    Map<String, String> files = new TreeMap<>(bundle.files());
+    files.replaceAll((name, path) -> BundleFile.at(path).hash());
+    return List.of(bundle.parameters(), files, bundle.declarations(), bundle.region());
   }
 
   private static DeltaForgeException refusal(String input, long hash) {

@@ -1,10 +1,14 @@
 package dev.deltaforge.lifecycle.quarantine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.input.InputScan;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.Usage;
+import dev.deltaforge.protocol.json.Json;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.text.RowJson;
@@ -28,9 +32,32 @@ public record KeptRecords(Store store, State state, JobCode job, Input<?> input)
 
   Optional<byte[]> quarantined(List<String> key) {
     return find(
-        key,
-        SetNames.quarantined(input.name()),
-        InputScan.ofQuarantined(store, state, job.identity(), input));
+            key,
+            SetNames.quarantined(input.name()),
+            InputScan.ofQuarantined(store, state, job.identity(), input))
+        .map(json -> withOrderValue(json, key));
+  }
+
+  /** No export has a line for a quarantined key, so this one must bring its value along. */
+  private byte[] withOrderValue(byte[] json, List<String> fields) {
+    String field = input.orderField().orElse(Stamp.ARCHIVE_DATE);
+    RecordKey key = RecordKey.parseAll(input, fields, store.partitions()).get(0);
+    try (SegmentReader reader = new SegmentReader(store.storage())) {
+      Optional<Stamp> value =
+          key.findIn(reader.set(state.segments(SetNames.order(input.name()))))
+              .map(row -> Stamp.read(row.row(), key.routed().length, row.length()))
+              .filter(it -> it.hasValueOf(field));
+      if (input.shape().names().contains(field)
+          || (value.isEmpty() && input.orderField().isEmpty())) {
+        return json;
+      }
+      String member =
+          ",%s:%s}"
+              .formatted(
+                  new String(Json.WIRE.write(field), UTF_8),
+                  value.map(it -> it.isTime() ? "\"" + it + "\"" : it.toString()).orElse("null"));
+      return (new String(json, 0, json.length - 1, UTF_8) + member).getBytes(UTF_8);
+    }
   }
 
   private Optional<byte[]> find(List<String> fields, String set, InputScan scan) {

@@ -208,6 +208,28 @@ class JobsTest {
   }
 
   @Test
+  void anUpgradeThatCameOnlyWithACancelledJobIsMadeAgain() throws IOException {
+    build(folder.resolve("old/lib/jobs/deltaforge-examples-0.9.0.jar"), "String id", "old");
+    build(folder.resolve("new/lib/jobs/deltaforge-examples-0.9.1.jar"), "String id", "new");
+    try (WordStore process = new WordStore(Store.open(new LocalStorage(folder.resolve("store"))))) {
+      beOn("old");
+      Jobs.deploy(store, "mine", List.of());
+      process.put(Jobs.current(store).input(Optional.empty()).name(), "a", "");
+      process.run();
+      beOn("new");
+      Jobs.deploy(store, "Mine", List.of());
+      process.deployments.cancel(Long.MAX_VALUE);
+
+      Jobs.followUpgrade(store);
+      assertThat(table(Jobs.current(store))).isEqualTo("new");
+
+      process.deployments.cancel(Long.MAX_VALUE);
+      Jobs.followUpgrade(store);
+      assertThat(table(Jobs.current(store))).as("a cancelled upgrade stays so").isEqualTo("old");
+    }
+  }
+
+  @Test
   void anUpgradeYieldsToADeploymentThatOvertookIt() throws IOException {
     Jobs.deploy(store, "Mine", List.of(build(jar, "String id", "first")));
     Deployment seen = Deployment.of(store).orElseThrow();

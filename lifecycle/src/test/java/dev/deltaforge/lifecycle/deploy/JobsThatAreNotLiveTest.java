@@ -188,8 +188,10 @@ class JobsThatAreNotLiveTest {
 
     process.deployments.cancel(Long.MAX_VALUE);
 
-    assertThat(schema("rows").number()).isEqualTo(1);
-    assertThatThrownBy(() -> deploy("rows=AsText")).hasMessageContaining("may have it as long");
+    assertThat(schema("rows").has(1)).isTrue();
+    deploy("rows=AsLong");
+    process.run();
+    assertThat(site.table()).contains(AS_LONG);
   }
 
   @Test
@@ -226,7 +228,7 @@ class JobsThatAreNotLiveTest {
     process.deployments.cancel(Long.MAX_VALUE);
 
     process.publish(Mode.AUTO);
-    assertThat(schema("rows").number()).isEqualTo(1);
+    assertThat(schema("rows").has(1)).isTrue();
   }
 
   @Test
@@ -333,7 +335,7 @@ class JobsThatAreNotLiveTest {
 
     process.deployments.cancel(Long.MAX_VALUE);
 
-    assertThat(schema("rows").number()).isEqualTo(1);
+    assertThat(schema("rows").has(1)).isTrue();
   }
 
   @Test

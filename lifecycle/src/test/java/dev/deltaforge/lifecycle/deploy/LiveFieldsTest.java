@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.job.InputFunction;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.scan.Split;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Submission;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +100,30 @@ class LiveFieldsTest {
     assertThatThrownBy(
             () -> site.submit(Submission.fresh().withKind(kind), older.replace("'a'", "'b'")))
         .hasMessageContaining("would undo");
+  }
+
+  @Test
+  void aQuarantinedRecordIsPrintedWithItsOrderValue() {
+    start(PLAIN);
+    quarantine();
+    published();
+
+    assertThat(new String(site.quarantines().record(Optional.empty(), List.of("1.5")), UTF_8))
+        .isEqualTo("{\"id\":1.50,\"v\":\"a\",\"at\":20}");
+  }
+
+  @Test
+  void anEarlierVersionsInputHasTheFieldsThatWereDroppedSince() {
+    start(WIDER);
+    site.deployOrdered(PLAIN, "at");
+    site.build(() -> {});
+
+    JobCode job =
+        new Deployments(site.store)
+            .declaring("rows", Jobs.current(site.store), site.store.version(1));
+
+    assertThat(site.linesOf(Split.ofInput(site.store, 1, job, "rows", 0, 1))).containsExactly(LINE);
+    assertThat(site.keptInput()).containsExactly("{'id':1.50,'v':'a','at':20}");
   }
 
   @Test

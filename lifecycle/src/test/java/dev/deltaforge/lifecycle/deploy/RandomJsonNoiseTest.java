@@ -6,6 +6,7 @@ import static dev.deltaforge.lifecycle.deploy.NoisyStore.line;
 import static dev.deltaforge.lifecycle.deploy.NoisyStore.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
@@ -108,7 +109,12 @@ class RandomJsonNoiseTest {
   }
 
   private void send(Submission batch, String lines) {
-    noise += site.send(mostly() ? batch : batch.with(Noise.KEPT), lines).noise();
+    try {
+      noise += site.send(mostly() ? batch : batch.with(Noise.KEPT), lines).noise();
+    } catch (SendAgainException e) {
+      assertThat(e).hasMessageContaining("a delete");
+      assertThat(site.send(batch, lines).noise()).isZero();
+    }
   }
 
   private void publish() {

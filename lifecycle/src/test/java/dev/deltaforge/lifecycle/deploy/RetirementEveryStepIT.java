@@ -177,7 +177,8 @@ class RetirementEveryStepIT {
   private static long checkAndCountBatches(Disk disk) {
     try (ChangingStore site = open(disk)) {
       long batches = site.store.contentsOf("rows", 0).filter(it -> it.endsWith("@1")).count();
-      assertThat(tryCorrectedJob(site.store)).isEqualTo(batches == 0);
+      boolean isCancelled = Schemas.in(site.store).changed().get("rows").abandoned().containsKey(1);
+      assertThat(tryCorrectedJob(site.store)).isEqualTo(batches == 0 || isCancelled);
       assertThat(Schemas.in(site.store).changed().get("rows").has(1)).isEqualTo(batches > 0);
       if (batches > 0) {
         variants.deploy(site.store, "rows=AsLong");

@@ -130,7 +130,8 @@ public record RecoveryRoutes(
         Split.ofInput(
             store,
             version,
-            new Deployments(store).declaring(request.pathParam("input"), job.get()),
+            new Deployments(store)
+                .declaring(request.pathParam("input"), job.get(), store.version(version)),
             request.pathParam("input"),
             (int) given.pathNumber("split", TableRoutes.MOST_SPLITS),
             given.count("of", 1, TableRoutes.MOST_SPLITS));

@@ -325,10 +325,11 @@ public class LocalService implements Service {
 
   @Override
   public Page inputRecord(Query query) {
-    JobCode declaring = deployments.declaring(query.table(), job.get());
-    Input<?> input = declaring.input(Optional.of(query.table()));
+    JobCode newest = job.get();
     Function<Version, Page> read =
         version -> {
+          JobCode declaring = deployments.declaring(query.table(), newest, version);
+          Input<?> input = declaring.input(Optional.of(query.table()));
           var records = new KeptRecords(store, store.state(version.number()), declaring, input);
           Optional<byte[]> json =
               store.kept().reading(version.number(), () -> records.current(query.key()));
@@ -372,7 +373,10 @@ public class LocalService implements Service {
         version,
         () ->
             exporter.exportInputs(
-                version, inputs, name -> deployments.declaring(name, newest), out));
+                version,
+                inputs,
+                name -> deployments.declaring(name, newest, store.version(version)),
+                out));
   }
 
   @Override

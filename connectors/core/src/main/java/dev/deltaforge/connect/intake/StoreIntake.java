@@ -202,6 +202,11 @@ final class StoreIntake implements Intake, AutoCloseable {
           Character.toUpperCase(reason.charAt(0))
               + reason.substring(1)
               + ", and to fill that in it takes all rows again, over any changes by the input's other writers");
+    } else if (history().hasQuarantine()) {
+      confirm(
+          Consent.OVERWRITE,
+          "Records of '%s' were quarantined by hand. But %s, and to fill that in it takes all rows again, so those may return. Note what `quarantined` lists, to quarantine it again"
+              .formatted(input.name(), reason));
     }
   }
 
