@@ -26,6 +26,7 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.json.Json;
 import dev.deltaforge.store.DamagedBodies;
@@ -58,6 +59,9 @@ import org.slf4j.LoggerFactory;
 public final class NextVersion implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int ATTEMPTS = 3;
+
+  /** With those that follow progress. Each task with a record that kills may take one. */
+  private static final int MOST_ATTEMPTS = ATTEMPTS + PoisonRecordException.MOST_RECORDS;
 
   private final Version base;
   private final Draft draft;
@@ -141,11 +145,12 @@ public final class NextVersion implements AutoCloseable {
   public RunResult compute(Start asked, RunPhase phases) {
     NoiseReport.of(base).checkPlatformOf(asked.job());
     Start start = asked.with(asked.choice().orFullForZoneRules(asked.job(), asked.state()));
-    for (int attempt = 1; ; attempt++) {
+    for (int attempt = 1, inVain = 0; ; attempt++) {
       try {
         return attempt(start, phases);
       } catch (LostBlockException e) {
-        if (attempt == ATTEMPTS) {
+        inVain += e.followsProgress() ? 0 : 1;
+        if (inVain == ATTEMPTS || attempt == MOST_ATTEMPTS) {
           throw e.ifItRecurs();
         }
         LoggerFactory.getLogger(NextVersion.class).warn("The run starts again. {}", e.getMessage());

@@ -22,6 +22,7 @@ import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.deploy.UndeclaredInputs;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
+import dev.deltaforge.lifecycle.quarantine.Suspects;
 import dev.deltaforge.lifecycle.rollback.RollbackPhase;
 import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.store.Store;
@@ -41,6 +42,7 @@ public final class Lifecycle implements Phases {
   private final PoisonPolicy poison;
 
   private final boolean quarantinesAutomatically;
+  private final Suspects suspects = new Suspects();
 
   Lifecycle(PoisonPolicy poison) {
 
@@ -63,7 +65,7 @@ public final class Lifecycle implements Phases {
         .then(start -> !start.job().graph().checks().isEmpty(), Checks::around)
         .then(
             start -> quarantinesAutomatically || start.has(Batch.Kind.QUARANTINE),
-            (start, rest) -> new AutoQuarantine(start, poison, rest).run())
+            (start, rest) -> new AutoQuarantine(start, poison, suspects, rest).run())
         // The phase before may take in further batches.
         .then(Lifecycle::hasBatchesOfUndeclaredInputs, UndeclaredInputs::around);
   }

@@ -56,8 +56,8 @@ public final class CostlyMap<V, A> {
    * How the function is called. These can be changed without losing any saved answer.
    *
    * @param batchSize the most values in one call
-   * @param concurrency the most calls that a run has under way at once, over all its machines
-   * @param attempts how often a call that throws is made before the run fails
+   * @param concurrency the most calls under way at once, over all machines
+   * @param attempts how often a call that throws is made on one worker
    */
   public record Limits(int batchSize, int concurrency, int attempts) {
     public Limits {
@@ -126,13 +126,13 @@ public final class CostlyMap<V, A> {
         new Origin(Thread.currentThread().getContextClassLoader(), List.of(value, answer)));
   }
 
-  /** Allows a run so many calls at once, over all its machines. The default is 4. */
+  /** Allows so many calls at once, over all machines, of which a build takes half. The default is 4. */
   public CostlyMap<V, A> concurrency(int calls) {
     return with(version, new Limits(limits.batchSize, calls, limits.attempts));
   }
 
   /**
-   * Makes a call that throws so many times in all before the run fails. The default is 4. The first
+   * Makes a call that throws so many times on one worker. The default is 4. The first
    * pause is about a quarter of a second, and each is twice as long, up to half a minute.
    */
   public CostlyMap<V, A> attempts(int times) {

@@ -31,6 +31,9 @@ public final class InputChange implements Serializable {
   /** From a mapper, the slices of the sample that it has checked. */
   public final List<SampleRotation.Checked> checked = new ArrayList<>();
 
+  /** From a mapper, whether a record of the sample needed more heap or time than this run has. */
+  public boolean skippedSample;
+
   /** From a mapper, what it has sent, by its input. */
   public final Map<String, SentRows> sent = new HashMap<>();
 
@@ -61,6 +64,7 @@ public final class InputChange implements Serializable {
     deleted += other.deleted;
     updated += other.updated;
     needsBases |= other.needsBases;
+    skippedSample |= other.skippedSample;
     add(other.work);
     blobs.add(other.blobs);
     damage = damage == null ? other.damage : damage;

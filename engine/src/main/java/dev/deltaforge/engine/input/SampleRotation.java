@@ -45,6 +45,7 @@ public final class SampleRotation {
   /** What a task did with a slice. */
   public record Checked(long records, Range rest) implements Serializable {}
 
+  private final State base;
   private final Saved saved;
   private final Shards shards;
   private final List<Range> waiting;
@@ -52,12 +53,13 @@ public final class SampleRotation {
 
   /** Plans the sample of a run that has found {@code change}. If nothing changed, it is empty. */
   public SampleRotation(State base, List<String> inputs, Shards shards, InputChange change) {
+    this.base = base;
     this.shards = shards;
     saved = SAVED.readFrom(base).orElse(new Saved(List.of(), 0, 0));
     waiting = new ArrayList<>(saved.queue);
     waiting.removeIf(range -> !inputs.contains(range.input));
     if (waiting.isEmpty()) {
-      inputs.forEach(input -> enqueue(input, base.digest(SetNames.records(input)).rows()));
+      inputs.forEach(this::enqueue);
     }
     long records = (change.changedRecords() + CHANGES_A_SAMPLE - 1) / CHANGES_A_SAMPLE;
     MapWork work = change.work;
@@ -70,7 +72,28 @@ public final class SampleRotation {
     }
   }
 
-  private void enqueue(String input, long records) {
+  /**
+   * Has the sample hold a record of this input, if it has any. A run that quarantines all its new
+   * records would otherwise map none, and not notice that it can map none.
+   */
+  public void checkOneOf(String input) {
+    if (slices.stream().anyMatch(it -> it.range.input.equals(input))) {
+      return;
+    } else if (waiting.stream().noneMatch(it -> it.input.equals(input))) {
+      enqueue(input);
+    }
+    waiting.stream()
+        .filter(it -> it.input.equals(input))
+        .findFirst()
+        .ifPresent(
+            range -> {
+              waiting.remove(range);
+              slices.add(new Slice(range, 1, 0));
+            });
+  }
+
+  private void enqueue(String input) {
+    long records = base.digest(SetNames.records(input)).rows();
     int partitions = shards.partitions();
     long wanted = (records + LEAST_RECORDS_A_RANGE - 1) / LEAST_RECORDS_A_RANGE;
     int count = (int) Math.min(wanted, Math.min(MOST_RANGES, partitions));

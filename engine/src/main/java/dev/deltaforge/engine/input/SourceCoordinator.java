@@ -17,6 +17,9 @@ public interface SourceCoordinator<C extends Serializable, R extends Serializabl
   /** Returns what the maps did. */
   MapWork mapped();
 
+  /** Returns whether a kept record, which was mapped once, could not be mapped in this run. */
+  boolean skippedSample();
+
   /** Returns a map task's input for a sample of one changed record in {@code stride}. */
   ShardInput sampling(ShardInput real, int stride);
 

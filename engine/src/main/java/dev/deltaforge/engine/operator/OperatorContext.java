@@ -24,6 +24,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
@@ -44,6 +45,7 @@ public final class OperatorContext {
   private final List<Runnable> waiting = new ArrayList<>();
   private BackfillScope scope = BackfillScope.ALL;
   private Supplier<Optional<FreshCopy>> freshCopies = Optional::empty;
+  private BooleanSupplier mayCall = () -> true;
   private RowOutput output;
   private long source;
   private Serializable reported;
@@ -91,6 +93,16 @@ public final class OperatorContext {
   public OperatorContext withFreshCopies(Supplier<Optional<FreshCopy>> copies) {
     freshCopies = copies;
     return this;
+  }
+
+  public OperatorContext withCallPermit(BooleanSupplier permit) {
+    mayCall = permit;
+    return this;
+  }
+
+  /** As {@link dev.deltaforge.engine.task.TaskContext#mayCall}. */
+  public boolean mayCall() {
+    return mayCall.getAsBoolean();
   }
 
   /** Loads the job once more. Returns nothing if it came from no jars. */

@@ -15,7 +15,7 @@ import java.util.function.UnaryOperator;
  * @param full whether derived sets start empty, so that all kept input is to be mapped
  * @param saved the segments that hold the shard's rows, by set
  * @param configs by channel, what each {@link Coordinator} tells its operator
- * @param tasksAtOnce in an external stage, how many tasks its wave has; otherwise 0
+ * @param tasksAtOnce in an external stage, among how many tasks the calls are shared; otherwise 0
  */
 public record ShardInput(
     Thresholds thresholds,

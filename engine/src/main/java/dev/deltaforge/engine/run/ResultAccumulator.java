@@ -126,6 +126,10 @@ final class ResultAccumulator {
     return source.mapped();
   }
 
+  boolean skippedSample() {
+    return source.skippedSample();
+  }
+
   RunTiming timing() {
     return new RunTiming(seconds(mapNanos), seconds(reduceNanos), mapTasks);
   }

@@ -31,6 +31,7 @@ import java.util.Optional;
  *     of costly maps, so that a failed run need not waste them
  * @param afterMaps is called once the pending records are mapped, and may end the run by throwing
  * @param goesPastPoison whether poison records will be quarantined, so that slices need not stop
+ * @param isBuild whether the live job's runs go on beside it
  */
 public record Run(
     Store store,
@@ -39,25 +40,31 @@ public record Run(
     ProgressTracker tracker,
     List<Addition> irreplaceable,
     Runnable afterMaps,
-    boolean goesPastPoison) {
+    boolean goesPastPoison,
+    boolean isBuild) {
   public static Run on(Store store, Runner runner, JobCode job, ProgressTracker tracker) {
-    return new Run(store, runner, job, tracker, new ArrayList<>(), () -> {}, false);
+    return new Run(store, runner, job, tracker, new ArrayList<>(), () -> {}, false, false);
   }
 
   public Run with(JobCode other) {
-    return new Run(store, runner, other, tracker, irreplaceable, afterMaps, goesPastPoison);
+    return new Run(
+        store, runner, other, tracker, irreplaceable, afterMaps, goesPastPoison, isBuild);
   }
 
   public Run with(Runner other) {
-    return new Run(store, other, job, tracker, irreplaceable, afterMaps, goesPastPoison);
+    return new Run(store, other, job, tracker, irreplaceable, afterMaps, goesPastPoison, isBuild);
   }
 
   public Run afterMaps(Runnable action) {
-    return new Run(store, runner, job, tracker, irreplaceable, action, goesPastPoison);
+    return new Run(store, runner, job, tracker, irreplaceable, action, goesPastPoison, isBuild);
   }
 
   public Run pastPoison() {
-    return new Run(store, runner, job, tracker, irreplaceable, afterMaps, true);
+    return new Run(store, runner, job, tracker, irreplaceable, afterMaps, true, isBuild);
+  }
+
+  public Run asBuild() {
+    return new Run(store, runner, job, tracker, irreplaceable, afterMaps, goesPastPoison, true);
   }
 
   public int partitions() {
@@ -165,7 +172,14 @@ public record Run(
             base,
             full);
     Workflow workflow = runner.open(job, shards.count());
-    return new StageScheduler(tasks, source, runner.slots(), workflow, tracker, job);
+    return new StageScheduler(
+        tasks,
+        source,
+        runner.slots(),
+        limit -> CallShare.take(store.storage().location(), isBuild, limit),
+        workflow,
+        tracker,
+        job);
   }
 
   /**

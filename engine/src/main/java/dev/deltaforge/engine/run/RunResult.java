@@ -173,6 +173,11 @@ public final class RunResult {
     return new RunResult(kept, noted, choice, totals, tasks, prelude, laterBatches);
   }
 
+  /** Returns whether the run lacked the heap or the time for a kept record that it sampled. */
+  public boolean skippedSample() {
+    return totals.skippedSample();
+  }
+
   ResultAccumulator totals() {
     return totals;
   }

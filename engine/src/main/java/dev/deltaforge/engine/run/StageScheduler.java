@@ -27,12 +27,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 
 /** Takes one workflow through a plan's stages, and audits each before the next builds on it. */
 final class StageScheduler implements AutoCloseable {
   private final Plan plan;
   private final Workflow workflow;
   private final int slots;
+  private final IntFunction<CallShare> callShares;
   private final ProgressTracker tracker;
   private final SourceCoordinator<?, ?> source;
   private final ResultAccumulator totals;
@@ -58,12 +60,14 @@ final class StageScheduler implements AutoCloseable {
       TaskBuilder tasks,
       SourceCoordinator<?, ?> source,
       int slots,
+      IntFunction<CallShare> callShares,
       Workflow workflow,
       ProgressTracker tracker,
       JobCode job) {
     this.job = job;
     this.asked = Dependencies.Report.of(job.graph());
     this.slots = slots;
+    this.callShares = callShares;
     this.plan = tasks.plan();
     this.tasks = tasks;
     this.source = source;
@@ -202,17 +206,23 @@ final class StageScheduler implements AutoCloseable {
 
   /** An external stage sends nothing, so its tasks can be run a few at a time. */
   private List<TaskResult> runInWaves(int stage, List<StageTask> busy) {
-    int most = slots;
-    for (Plan.PlanNode planNode : plan.inStage(stage)) {
-      most = Math.min(most, planNode.operator().mostTasksAtOnce());
-    }
+    int limit =
+        plan.inStage(stage).stream()
+            .mapToInt(it -> it.operator().mostTasksAtOnce())
+            .min()
+            .orElseThrow();
     List<TaskResult> results = new ArrayList<>();
-    for (int from = 0; from < busy.size(); from += most) {
-      List<StageTask> wave = busy.subList(from, Math.min(busy.size(), from + most));
-      List<StageTask> sized = wave.stream().map(task -> task.inWaveOf(wave.size())).toList();
-      for (TaskResult result : runAtOnce(stage, sized)) {
-        externalWrites.addAll(TaskResult.writtenBy(result.steps()));
-        results.add(result);
+    while (results.size() < busy.size()) {
+      try (CallShare share = callShares.apply(limit)) {
+        int size = Math.min(busy.size() - results.size(), Math.min(slots, limit / share.divisor()));
+        List<StageTask> wave =
+            busy.subList(results.size(), results.size() + size).stream()
+                .map(task -> task.inWaveOf(size * share.divisor()))
+                .toList();
+        for (TaskResult result : runAtOnce(stage, wave)) {
+          externalWrites.addAll(TaskResult.writtenBy(result.steps()));
+          results.add(result);
+        }
       }
     }
     return results;

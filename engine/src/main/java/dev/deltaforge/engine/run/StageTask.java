@@ -15,6 +15,7 @@ import dev.deltaforge.engine.shuffle.Channel.ChannelOutput;
 import dev.deltaforge.engine.shuffle.ShuffleReader;
 import dev.deltaforge.engine.shuffle.ShuffleWriter;
 import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.AttemptLog;
@@ -24,6 +25,8 @@ import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.watch.TaskMonitor;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.RequestMeter;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.Digest;
@@ -137,7 +140,8 @@ record StageTask(
                       spool,
                       memory,
                       plan::channelIds)
-                  .withFreshCopies(() -> freshCopy(graph, planNode.channel()));
+                  .withFreshCopies(() -> freshCopy(graph, planNode.channel()))
+                  .withCallPermit(context::mayCall);
       RowMeter meter = new RowMeter(limit, shardInput, shuffleWriter, context::checkWanted);
       List<TaskResult.OfStep> steps =
           runSteps(plan, shuffleReader, shuffleWriter, meter, newContext);
@@ -280,7 +284,23 @@ record StageTask(
       long readNanos,
       long writeNanos,
       RequestMeter.Span requests)
-      implements Serializable, Workflow.Sender, AttemptLog.Measured {
+      implements Serializable, Workflow.Sender, Workflow.Caller, AttemptLog.Measured {
+
+    @Override
+    public boolean hasFailedCalls() {
+      for (OfStep step : steps) {
+        if (step.reported() instanceof DeltaForgeException failure
+            && failure.code() == ErrorCode.UNAVAILABLE) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    @Override
+    public boolean savesAnswers() {
+      return writtenBy(steps).stream().anyMatch(it -> AnswerSets.holdsAnswers(it.set()));
+    }
 
     @Override
     public Object summaryOfSent() {

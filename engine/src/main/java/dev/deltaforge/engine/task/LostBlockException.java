@@ -8,6 +8,7 @@ public final class LostBlockException extends DeltaForgeException {
   private static final long serialVersionUID = 1;
 
   private final DeltaForgeException ifItRecurs;
+  private boolean followsProgress;
 
   private LostBlockException(String message, Throwable cause) {
     super(ErrorCode.UNAVAILABLE, message, cause);
@@ -40,6 +41,17 @@ public final class LostBlockException extends DeltaForgeException {
   /** Says that blocks are gone with a worker, after a sentence on what became of that. */
   public static LostBlockException withWorker(String fate) {
     return new LostBlockException(fate + " Nothing was published; run again.", null);
+  }
+
+  /** As {@link #withWorker}, if the next try will differ: it knows more, or runs elsewhere. */
+  public static LostBlockException afterProgress(String fate) {
+    LostBlockException lost = withWorker(fate);
+    lost.followsProgress = true;
+    return lost;
+  }
+
+  public boolean followsProgress() {
+    return followsProgress;
   }
 
   /** Says that the audit refused blocks of another attempt than the one that counts. */

@@ -24,8 +24,10 @@ public interface RunnerProvider {
   /** Returns a runner that takes the cluster from nobody, and loses it to a new leader. */
   Runner connectAsGuest(String masterUrl, Store store, Optional<Duration> recordBudget);
 
-  /** Returns what the cluster's settings say of small runs. */
-  SmallRuns smallRuns(Optional<Duration> recordBudget);
+  /**
+   * Returns what the cluster's settings say of small runs, or nothing if workers must take none.
+   */
+  Optional<SmallRuns> smallRuns(Optional<Duration> recordBudget);
 
   /** Returns the store's files through this machine's disk cache, unless they are local anyway. */
   FileIO cached(Store store);

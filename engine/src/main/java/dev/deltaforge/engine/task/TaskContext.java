@@ -34,6 +34,14 @@ public interface TaskContext {
   /** Throws if nobody waits for this attempt any more. Any thread may ask. */
   void checkWanted();
 
+  /**
+   * Returns whether a service may be called now. It may wait for the leader to say so. Any thread
+   * may ask.
+   */
+  default boolean mayCall() {
+    return true;
+  }
+
   /** Sends bytes, which now belong to the runner, to a shard of a later stage. */
   void send(int stage, int shard, byte[] block);
 }

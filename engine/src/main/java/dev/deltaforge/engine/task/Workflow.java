@@ -46,6 +46,15 @@ public interface Workflow extends AutoCloseable {
     Object summaryOfSent();
   }
 
+  /** A task's result that may hold the answers of a service, or tell that it was out of reach. */
+  interface Caller {
+    /** Returns whether calls have failed, as they might not on another machine. */
+    boolean hasFailedCalls();
+
+    /** Returns whether to drop this result would waste calls that have succeeded. */
+    boolean savesAnswers();
+  }
+
   /** Stops what still runs, and drops all blocks. */
   @Override
   void close();

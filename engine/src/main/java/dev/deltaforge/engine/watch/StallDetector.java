@@ -20,6 +20,9 @@ final class StallDetector {
   /** When any task of this process was last seen at work. */
   private static long lastBusyNanos = System.nanoTime();
 
+  /** When any was last seen at work in a class initializer. */
+  private static long lastSetUpNanos = System.nanoTime() - LEAST_LIMIT.toNanos();
+
   private final TaskMonitor monitor;
   private final Thread task;
   private final long budgetNanos;
@@ -50,6 +53,7 @@ final class StallDetector {
     samples = moved ? 0 : samples + 1;
     boolean looks = !moved && samples % SAMPLES_A_LOOK == 0;
     boolean setsUp = looks && ClassInitializers.areIn(task.getStackTrace()) && setUp.wasAtWork();
+    lastSetUpNanos = setsUp ? System.nanoTime() : lastSetUpNanos;
     // The engine's own waits, as for a storage or a costly map, have their own deadlines.
     if (moved || (looks && !JobFrames.isInJob(task))) {
       stalledSamples = 0;
@@ -67,6 +71,10 @@ final class StallDetector {
     stalledAtLook = moved || looks ? stalledSamples : stalledAtLook;
     double limit = Math.max(LEAST_LIMIT.toNanos(), (double) BUDGETS * budgetNanos);
     return stalled().toNanos() > limit + monitor.stepsInKey() * BUDGETS_A_ROW * budgetNanos;
+  }
+
+  static boolean isAnySettingUp() {
+    return System.nanoTime() - lastSetUpNanos < 2 * SAMPLES_A_LOOK * Watchdog.PERIOD_NANOS;
   }
 
   Duration stalled() {

@@ -36,6 +36,7 @@ final class Watchdog implements Runnable {
   private final Thread task = Thread.currentThread();
   private final StallDetector stall;
   private int samplesUnwanted;
+  private int samplesSuperseded;
   private int samplesStranded;
   private int interrupts;
   private long stepsAtInterrupt;
@@ -69,11 +70,13 @@ final class Watchdog implements Runnable {
   }
 
   private boolean mustStop() {
-    if (monitor.reasonToStop() != null) {
+    RuntimeException reason = monitor.reasonToStop();
+    if (reason instanceof SupersededException && mayFinishItsCall()) {
+      monitor.markUnwanted(/* isOverdue= */ false);
+    } else if (reason != null) {
       monitor.markUnwanted(/* isOverdue= */ ++samplesUnwanted > GRACE);
       return samplesUnwanted > GRACE;
     }
-
     chargeRecord();
     if (stall.isStuck(THREADS.getThreadCpuTime(task.getId()))) {
       monitor.markStuck(stall.stalled());
@@ -83,6 +86,12 @@ final class Watchdog implements Runnable {
     boolean stranded = monitor.isTainted() && task.getState() != Thread.State.RUNNABLE;
     samplesStranded = stranded ? samplesStranded + 1 : 0;
     return monitor.isAlarmed() || samplesStranded > GRACE;
+  }
+
+  /** It has a record's budget after the job's set-up, which may be another task's work. */
+  private boolean mayFinishItsCall() {
+    samplesSuperseded = StallDetector.isAnySettingUp() ? 0 : samplesSuperseded + 1;
+    return samplesSuperseded * PERIOD_NANOS <= supervisor.recordBudget().toNanos();
   }
 
   private void chargeRecord() {

@@ -183,7 +183,7 @@ final class ShadowBuild implements AutoCloseable {
   }
 
   private Run run(Runner runner) {
-    return Run.on(store, runner, job, tracker);
+    return Run.on(store, runner, job, tracker).asBuild();
   }
 
   private static long nanos(double seconds) {

@@ -65,6 +65,7 @@ public final class AutoQuarantine {
   private final Store store;
   private final Version head;
   private final PoisonPolicy policy;
+  private final Suspects suspects;
   private final Start start;
 
   /** The ids of the batches that this run has had accepted. */
@@ -76,7 +77,9 @@ public final class AutoQuarantine {
   private final Function<Start, RunResult> rest;
   private int rounds;
 
-  public AutoQuarantine(Start start, PoisonPolicy policy, Function<Start, RunResult> rest) {
+  public AutoQuarantine(
+      Start start, PoisonPolicy policy, Suspects suspects, Function<Start, RunResult> rest) {
+    this.suspects = suspects;
     this.store = start.store();
     this.head = start.base();
     // When new code fails on a record, the code is the likelier culprit.
@@ -98,9 +101,10 @@ public final class AutoQuarantine {
     ModeChoice choice = start.choice();
     while (true) {
       Attempts attempts = new Attempts(batches, choice);
-      attempts.withSecondChances();
+      attempts.fromEarlierSuspects();
       RunResult outcome = attempts.outcome;
       attempts.checkLimits(outcome.state());
+      attempts.checkKeptRecordsPass();
       if (attempts.quarantines.isEmpty()) {
         return reflecting(batches, outcome);
       }
@@ -247,8 +251,16 @@ public final class AutoQuarantine {
   }
 
   private Batch quarantineOf(FailedRecord record) {
-    return quarantineOf(
-        record, Batch.AUTOMATIC_QUARANTINE + (head.number() + 1) + " " + start.job().identity());
+    return quarantineOf(record, Batch.AUTOMATIC_QUARANTINE + runName());
+  }
+
+  private String runName() {
+    return (head.number() + 1) + " " + start.job().identity();
+  }
+
+  private static boolean isDoubtful(FailedRecord record) {
+    return record.cause() == FailedRecord.Cause.TIME
+        || record.cause() == FailedRecord.Cause.EXECUTOR_DIED;
   }
 
   /** Returns a batch with this content, which quarantines a record that has failed. */
@@ -304,6 +316,18 @@ public final class AutoQuarantine {
       return Stream.concat(pending.stream(), quarantines.stream()).toList();
     }
 
+    /** Goes on where a run that failed has stopped, and leaves the same for the next. */
+    void fromEarlierSuspects() {
+      suspects.of(runName()).forEach(this::quarantine);
+      try {
+        withSecondChances();
+        suspects.keep("", List.of());
+      } catch (PoisonRecordException verdict) {
+        suspects.keep("", List.of());
+        throw verdict;
+      }
+    }
+
     /**
      * A record that ran out of time may have been charged for what its map sets up on first use,
      * and executors may have died under one by chance. So such a record is quarantined only if it
@@ -328,13 +352,7 @@ public final class AutoQuarantine {
 
     /** Forgets the records that get a second chance, and returns whether there were any. */
     boolean forgetDoubtful() {
-      boolean any =
-          failed
-              .values()
-              .removeIf(
-                  record ->
-                      record.cause() == FailedRecord.Cause.TIME
-                          || record.cause() == FailedRecord.Cause.EXECUTOR_DIED);
+      boolean any = failed.values().removeIf(AutoQuarantine::isDoubtful);
       // Otherwise the outcome stands, and its state has the ids of these very batches.
       if (any) {
         quarantines.clear();
@@ -347,6 +365,9 @@ public final class AutoQuarantine {
       while (true) {
         if (attempt()) {
           return;
+        } else if (!isSearch) {
+          suspects.keep(
+              runName(), failed.values().stream().filter(AutoQuarantine::isDoubtful).toList());
         }
       }
     }
@@ -408,6 +429,16 @@ public final class AutoQuarantine {
       }
     }
 
+    /** If a record that was once mapped fails in the same way, the fault is not the new ones'. */
+    void checkKeptRecordsPass() {
+      if (outcome.skippedSample()
+          && failed.values().stream().anyMatch(it -> it.cause() != FailedRecord.Cause.THREW)) {
+        throw refusal(
+            "a record that was mapped before now needs more heap or time than this run has, too."
+                + " Give it the heap and the --record-budget of the job's build");
+      }
+    }
+
     /**
      * A record that is being retracted is being removed anyway. Only a full run can remove its rows
      * without mapping it.
@@ -422,7 +453,9 @@ public final class AutoQuarantine {
 
     private boolean quarantine(FailedRecord record) {
       if (!policy.quarantines()
-          || failed.putIfAbsent(List.of(record.input(), record.keyHex()), record) != null) {
+          || failed.putIfAbsent(
+                  List.of(record.input(), record.keyHex(), record.fingerprint()), record)
+              != null) {
         return false;
       }
       addQuarantine(record);

@@ -93,7 +93,11 @@ final class Terms implements AutoCloseable {
       own = new Own(own.term(), Optional.empty());
       sinceLoss.restart();
       LOG.info("This server no longer leads.");
-      Daemons.start("end-of-term", leader::close);
+      try {
+        Daemons.start("end-of-term", leader::close);
+      } catch (OutOfMemoryError noThread) {
+        leader.close();
+      }
       onChange.run();
     }
   }

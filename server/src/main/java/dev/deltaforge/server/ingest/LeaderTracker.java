@@ -88,9 +88,13 @@ final class LeaderTracker implements AutoCloseable {
       while (true) {
         Thread.sleep((isListed ? Roster.REPORT_EVERY : WITHOUT_A_LEADER_EVERY).toMillis());
         boolean wasListed = isListed;
-        report()
-            .filter(any -> wasListed)
-            .ifPresent(problem -> LOG.warn("No leader lists this process now. {}", problem));
+        try {
+          report()
+              .filter(any -> wasListed)
+              .ifPresent(problem -> LOG.warn("No leader lists this process now. {}", problem));
+        } catch (RuntimeException | Error e) {
+          LOG.warn("This process will report again.", e);
+        }
       }
     } catch (InterruptedException stopped) {
       Thread.currentThread().interrupt();

@@ -173,10 +173,15 @@ public final class ServerUploads implements AutoCloseable {
     var unused =
         timer.scheduleWithFixedDelay(
             () -> {
-              int processes = listings.join(null).size();
-              directory.members();
-              if (election.leads()) {
-                jarReplicas.provideFor(processes);
+              try {
+                int processes = listings.join(null).size();
+                directory.members();
+                if (election.leads()) {
+                  jarReplicas.provideFor(processes);
+                }
+              } catch (RuntimeException | Error e) {
+                LoggerFactory.getLogger(ServerUploads.class)
+                    .debug("The next look may do better.", e);
               }
             },
             millis,

@@ -51,6 +51,8 @@ public final class Scheduler implements Leader {
   /** After so many failures of the storage or the cluster, the fault may be this server's. */
   private static final int FAILURES_TO_RESIGN = 3;
 
+  private static final Duration AFTER_A_CRASH = Duration.ofSeconds(1);
+
   /** A job's exception may quote a whole page, and every status between servers repeats it. */
   private static final int LONGEST_MESSAGE = 16_000;
 
@@ -159,26 +161,46 @@ public final class Scheduler implements Leader {
     wakeUp.raise();
   }
 
-  /** However this ends, the server resigns, since nobody else starts a run while it leads. */
+  /**
+   * Even the handling of a failure can fail, for lack of threads or heap. The server then resigns.
+   * If it has no successor, it starts again, since nobody else starts a run while it leads.
+   */
   private void lead() {
+    trigger = new RunTrigger(schedule, Instant.now(), election::uploads);
+    Throwable last = null;
+    while (!threads.isShutdown() && !Thread.currentThread().isInterrupted()) {
+      try {
+        if (last != null) {
+          Thread.sleep(AFTER_A_CRASH.toMillis());
+          resignation.complete(null);
+          fail(explain(last));
+        }
+        makeRuns(/* connects= */ last == null);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      } catch (Throwable e) {
+        last = e;
+      }
+    }
+    resignation.complete(null);
+  }
+
+  private void makeRuns(boolean connects) throws InterruptedException {
     try (Watch batches =
         schedule.equals(Schedule.NOW) ? work.watchBatches(wakeUp::raise) : Watch.NONE) {
-      connect();
+      if (connects) {
+        connect();
+      }
       for (long seen = wakeUp.count(); !threads.isShutdown(); seen = wakeUp.count()) {
         if (!runNext()) {
           wakeUp.await(
               seen, trigger.nextCheck(Instant.now(), election.pollInterval(), batches.isLive()));
         }
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } finally {
-      resignation.complete(null);
     }
   }
 
   private void connect() {
-    trigger = new RunTrigger(schedule, Instant.now(), election::uploads);
     reporter.idle();
     try {
       work.connect().ifPresent(last -> trigger = new RunTrigger(schedule, last, election::uploads));
@@ -231,6 +253,9 @@ public final class Scheduler implements Leader {
       }
       result.completeExceptionally(failure);
       resignIfUnreachable(failure);
+    } finally {
+      // Its caller gets an answer even if the failure could not be handled.
+      result.cancel(false);
     }
     return true;
   }

@@ -1,5 +1,7 @@
 package dev.deltaforge.server.schedule;
 
+import dev.deltaforge.errors.ErrorCode;
+import java.util.concurrent.CancellationException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,6 +46,25 @@ class SchedulerTest {
     try (Scheduler leader = lead()) {
       assertFails(leader, RUN, "Spark has stopped");
       assertFails(leader, new LeaderRequest.Explain(), "Spark has stopped");
+      cluster.trouble = null;
+
+      assertThat(leader.handle(RUN).get().asText()).isEqualTo("done");
+    }
+  }
+
+  @Test
+  void leaderOutlivesAnErrorWhileItHandlesAFailure() throws Exception {
+    try (Scheduler leader = lead()) {
+      leader.handle(RUN).get();
+      cluster.trouble =
+          new DeltaForgeException(ErrorCode.UNAVAILABLE, "") {
+            @Override
+            public String getMessage() {
+              throw new OutOfMemoryError("unable to create native thread");
+            }
+          };
+      assertThatThrownBy(() -> leader.handle(RUN).get()).isInstanceOf(CancellationException.class);
+
       cluster.trouble = null;
 
       assertThat(leader.handle(RUN).get().asText()).isEqualTo("done");

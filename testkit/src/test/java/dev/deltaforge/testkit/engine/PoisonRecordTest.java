@@ -13,17 +13,23 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.watch.SupersededException;
+import dev.deltaforge.engine.watch.TaskSupervisor;
 import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.JobDriver;
+import java.io.Serializable;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -128,6 +134,44 @@ class PoisonRecordTest {
 
       assertThat(full).isFalse();
       assertThat(driver.rows("out", Item.class)).hasSize(10);
+    }
+  }
+
+  @Test
+  void anAttemptThatHasLostARaceFinishesItsCall(@TempDir Path folder) {
+    AtomicBoolean isInCall = new AtomicBoolean();
+    AtomicBoolean hasReturned = new AtomicBoolean();
+    Job job =
+        mapping(
+            item -> {
+              isInCall.set(true);
+              // Longer than an attempt has that is cancelled.
+              LockSupport.parkNanos(4_000_000_000L);
+              hasReturned.set(!Thread.currentThread().isInterrupted());
+              return item;
+            });
+    Runnable checkWanted =
+        () -> {
+          if (isInCall.get()) {
+            throw new SupersededException();
+          }
+        };
+    var racing =
+        new InterceptingRunner.Interceptor() {
+          @Override
+          public <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
+            return new TaskSupervisor(Duration.ofSeconds(20), checkWanted, null, never -> {})
+                .run(() -> task.run(context));
+          }
+        };
+    Store store = Drivers.newStore(folder, 1);
+    try (JobDriver driver =
+        new JobDriver(
+            job, store, new InterceptingRunner(new ThreadRunner(store.storage(), 1), racing))) {
+      submit(driver, 1);
+
+      assertThatThrownBy(driver::run).isInstanceOf(RuntimeException.class);
+      assertThat(hasReturned).isTrue();
     }
   }
 

@@ -211,6 +211,9 @@ class QuarantineTest {
     upsert(20, 22, 1);
     onMap =
         item -> {
+          if (item.id() < 20) {
+            return item;
+          }
           throw new IllegalStateException("x".repeat((int) item.id()) + "\uD83D\uDE00".repeat(400));
         };
 
@@ -331,6 +334,41 @@ class QuarantineTest {
 
     assertThat(runWithLimit(1).records()).isEqualTo(21);
     assertThat(store.accepted()).isEqualTo(2);
+  }
+
+  @Test
+  void aHeapThatIsTooSmallForKeptRecordsTooQuarantinesNothing() {
+    onMap =
+        item -> {
+          throw new OutOfMemoryError("Java heap space");
+        };
+    upsert(20, 21, 1);
+
+    assertThatThrownBy(() -> runWithLimit(1)).hasMessageContaining("was mapped before");
+    assertThat(store.accepted()).isEqualTo(2);
+  }
+
+  @Test
+  void aRunThatFailsLeavesItsSuspectsToTheNext() {
+    AtomicLong deaths = new AtomicLong();
+    onMap =
+        item -> {
+          if (item.id() == 20) {
+            deaths.incrementAndGet();
+            JobHooks.exit(137);
+          }
+          return item;
+        };
+    upsert(20, 22, 1);
+    Engine engine = engineWithLimit(1);
+    reducerFails = true;
+    assertThatThrownBy(() -> engine.run(driver.job(), Mode.INCREMENTAL))
+        .hasMessageContaining("the reducer");
+    long ofOneSearch = deaths.getAndSet(0);
+    reducerFails = false;
+
+    assertThat(engine.run(driver.job(), Mode.INCREMENTAL).quarantinedRecords()).isEqualTo(1);
+    assertThat(deaths).as("only the second chance").hasValue(ofOneSearch);
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.deltaforge.server.ingest.IngestServer;
 import dev.deltaforge.server.ingest.ResidentWorker;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.worker.task.DiskWatchdog;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.NativeCode;
 import java.util.List;
@@ -93,6 +94,7 @@ public final class IngestCommand extends Subcommand {
     CountDownLatch stop = ServeCommand.stopSignal();
     var retirement = Retirement.enable().toCompletableFuture();
     var unused = retirement.thenRun(stop::countDown);
+    var unusedWatchdog = DiskWatchdog.ofThisProcess();
     for (boolean isFirst = true; next.isPresent(); isFirst = false) {
       Store store = next.get();
       Ingest ingest = Jobs.ingest(store, threads);

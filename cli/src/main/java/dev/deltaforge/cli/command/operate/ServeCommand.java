@@ -145,7 +145,7 @@ public final class ServeCommand extends Subcommand {
               Jobs.followUpgrade(store);
               return runner(store, budget, child, term);
             },
-            spark.map(any -> RunnerProvider.find().smallRuns(budget)));
+            spark.flatMap(any -> RunnerProvider.find().smallRuns(budget)));
     CountDownLatch stop = stopSignal();
     try (var server = new Server(backend, election, settings)) {
       report(

@@ -48,6 +48,7 @@ final class Application implements AutoCloseable {
   private final Optional<ExecutorPool> pool;
 
   private volatile Duration startup = Duration.ZERO;
+  private volatile long expectsUntilNanos = System.nanoTime();
 
   private Application(SparkContext spark, int kept) {
     this.spark = spark;
@@ -147,8 +148,18 @@ final class Application implements AutoCloseable {
     return backgroundTurn;
   }
 
+  /**
+   * Says that a small run may have ended the executors, and that its record has yet to be found.
+   */
+  void expectReplacements() {
+    expectsUntilNanos =
+        System.nanoTime()
+            + 2 * StartupWait.forReplacements(true, pool.isPresent(), startup).toNanos();
+  }
+
   Duration longestWithoutExecutors() {
-    return StartupWait.forReplacements(driver.countsDeaths(), pool.isPresent(), startup);
+    boolean searches = driver.countsDeaths() || System.nanoTime() - expectsUntilNanos < 0;
+    return StartupWait.forReplacements(searches, pool.isPresent(), startup);
   }
 
   /** Stops it, since a new application may fare better, and returns what to tell the caller. */

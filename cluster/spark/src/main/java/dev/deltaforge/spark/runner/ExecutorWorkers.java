@@ -21,7 +21,7 @@ record ExecutorWorkers(SparkRunner spark, SparkConf conf) implements WorkerSourc
   /** Returns a runner on the application that {@code start} makes with the given settings. */
   static Runner runner(Store store, SparkConf settings, Function<SparkConf, SparkRunner> start) {
     String kind = settings.get(KIND, "executors");
-    if (kind.equals("ingest")) {
+    if (kind.equals("ingest") || Settings.encrypts(settings)) {
       return start.apply(settings);
     } else if (!kind.equals("executors")) {
       throw new DeltaForgeException(
@@ -53,6 +53,11 @@ record ExecutorWorkers(SparkRunner spark, SparkConf conf) implements WorkerSourc
   @Override
   public boolean outlivesLeaders() {
     return false;
+  }
+
+  @Override
+  public void expectReplacements() {
+    spark.expectReplacements();
   }
 
   @Override

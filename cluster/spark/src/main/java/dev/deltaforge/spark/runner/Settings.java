@@ -36,6 +36,7 @@ import java.util.Properties;
 import java.util.ServiceLoader;
 import java.util.TimeZone;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
@@ -64,6 +65,12 @@ final class Settings {
 
   private static final String EXECUTOR_OPTIONS = "spark.executor.defaultJavaOptions";
 
+  private static final String SILENCE = "spark.storage.blockManagerHeartbeatTimeoutMs";
+  private static final int HEARTBEATS_TO_MISS = 3;
+  private static final String ATTEMPTS_A_NODE =
+      "spark.excludeOnFailure.task.maxTaskAttemptsPerNode";
+  private static final String BROADCAST_SIZES = "spark.shuffle.mapOutput.minSizeForBroadcast";
+
   private Settings() {}
 
   /** Returns the user's settings. */
@@ -85,7 +92,9 @@ final class Settings {
   /** Adds our defaults to {@code conf}, and returns it. */
   static SparkConf withDefaults(SparkConf conf) {
     try (InputStream ours = Settings.class.getResourceAsStream("defaults.conf")) {
+      SparkConf team = conf.clone();
       fillGaps(conf, new String(ours.readAllBytes(), StandardCharsets.UTF_8));
+      fitTo(team, conf);
       // A cluster's own settings must not apply here. An executor that is being decommissioned
       // would
       // keep its shards of small runs, since no public event tells of it.
@@ -94,6 +103,36 @@ final class Settings {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Spark demands that some settings agree, so ours follow from those that the team has made. */
+  private static void fitTo(SparkConf team, SparkConf conf) {
+    BiConsumer<String, Object> derive =
+        (name, value) -> conf.set(name, team.get(name, value.toString()));
+    long silentMillis =
+        Math.max(
+            HEARTBEATS_TO_MISS * conf.getTimeAsMs("spark.executor.heartbeatInterval"),
+            conf.getTimeAsMs("spark.network.timeoutInterval"));
+    derive.accept(SILENCE, Math.max(conf.getTimeAsMs(SILENCE), silentMillis) + "ms");
+
+    int failures = conf.getInt("spark.task.maxFailures", 0);
+    derive.accept(
+        ATTEMPTS_A_NODE, Math.max(1, Math.min(conf.getInt(ATTEMPTS_A_NODE, 0), failures - 1)));
+    derive.accept("spark.excludeOnFailure.taskAndStage.enabled", failures > 1);
+
+    long messageBytes = (long) conf.getInt("spark.rpc.message.maxSize", 0) << 20;
+    derive.accept(
+        BROADCAST_SIZES, Math.min(conf.getSizeAsBytes(BROADCAST_SIZES), messageBytes) + "b");
+  }
+
+  /** Returns whether Spark encrypts the rows that it sends. The workers' own links do not. */
+  static boolean encrypts(SparkConf conf) {
+    return Stream.of(
+            "spark.network.crypto.enabled",
+            "spark.authenticate.enableSaslEncryption",
+            "spark.ssl.rpc.enabled",
+            "spark.io.encryption.enabled")
+        .anyMatch(name -> Boolean.parseBoolean(conf.get(name, "").strip()));
   }
 
   /** Returns {@code settings}, completed for an application that works on {@code store}. */

@@ -33,8 +33,9 @@ public final class SparkProvider implements RunnerProvider {
   }
 
   @Override
-  public SmallRuns smallRuns(Optional<Duration> recordBudget) {
-    return Settings.smallRuns(Settings.withDefaults(settings(recordBudget)));
+  public Optional<SmallRuns> smallRuns(Optional<Duration> recordBudget) {
+    SparkConf conf = Settings.withDefaults(settings(recordBudget));
+    return Settings.encrypts(conf) ? Optional.empty() : Optional.of(Settings.smallRuns(conf));
   }
 
   private static SparkConf settings(Optional<Duration> recordBudget) {

@@ -125,6 +125,10 @@ final class SparkRunner implements Runner {
     return current.spark().isStopped() ? List.of() : current.registry().workers();
   }
 
+  void expectReplacements() {
+    application.expectReplacements();
+  }
+
   /** Has a shared cluster keep enough executors to cache such a store, and returns how many. */
   int keepFor(long storeBytes) {
     int executors = kept.accumulateAndGet(executorsFor(storeBytes), Math::max);

@@ -77,8 +77,16 @@ public final class ShufflePlanner implements AutoCloseable {
     if (later.isPresent()) {
       return planWithFirstHop(stage, work, partitions, later.get());
     }
+    // Or one host without a route to the service would get the same calls in every run.
+    boolean calls = stage.tasks().stream().anyMatch(Task::hasExternalEffects);
     ShardRdd<?> tasks =
-        new ShardRdd<>(spark, work, delivery.ranges(), InlineRelay.NONE, partitions, locations);
+        new ShardRdd<>(
+            spark,
+            work,
+            delivery.ranges(),
+            InlineRelay.NONE,
+            partitions,
+            calls ? shard -> List.of() : locations);
     return keep(
         new ShuffleStage(
             tasks, new ShuffleLayout(stage.sendsTo(), shards).partitions(), delivery.sources()));

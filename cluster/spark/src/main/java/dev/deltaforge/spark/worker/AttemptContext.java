@@ -19,6 +19,7 @@ record AttemptContext(
     int tasksPerHeap,
     List<ShuffleBlock> inbox,
     BundleWriter writer,
+    SupervisedAttempt attempt,
     org.apache.spark.TaskContext spark)
     implements TaskContext {
 
@@ -55,6 +56,11 @@ record AttemptContext(
   @Override
   public void checkWanted() {
     SparkCalls.endIfKilled(spark);
+  }
+
+  @Override
+  public boolean mayCall() {
+    return attempt.mayCall();
   }
 
   @Override

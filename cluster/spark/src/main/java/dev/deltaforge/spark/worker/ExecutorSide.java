@@ -6,6 +6,7 @@ import dev.deltaforge.guard.Guard;
 import dev.deltaforge.spark.host.CacheSettings;
 import dev.deltaforge.spark.host.Scratch;
 import dev.deltaforge.worker.task.CacheWarmer;
+import dev.deltaforge.worker.task.DiskWatchdog;
 import dev.deltaforge.zset.NativeCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
 import org.apache.spark.TaskFailedReason;
 import org.apache.spark.api.plugin.ExecutorPlugin;
@@ -54,7 +56,11 @@ final class ExecutorSide implements ExecutorPlugin {
     warmer = new CacheWarmer(resources::files);
     maintenance = new ExecutorMaintenance(resources, warmer, scratch);
     if (!context.executorID().equals("driver")) {
-      watchdog = Optional.of(DiskWatchdog.of(scratch));
+      watchdog =
+          Optional.of(
+              DiskWatchdog.of(
+                  Stream.concat(Stream.of(scratch), cache.disk().chosenFolder().stream())
+                      .toList()));
       Retirement.enable().thenAccept(maintenance::retire);
     }
   }

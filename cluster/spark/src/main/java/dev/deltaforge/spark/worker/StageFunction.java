@@ -68,16 +68,17 @@ public record StageFunction<R extends Serializable>(
           bundle -> Bundles.unpack(bundle, block -> inbox.add(received.add(block))));
       long inboxNanos = System.nanoTime() - started;
       record Ran<T>(T result, BundleWriter writer) {}
+      var supervised = new SupervisedAttempt(resources.driver(), spark, outcomes.id(), task);
       Supplier<Ran<R>> attempt =
           () -> {
             BundleWriter empty = new BundleWriter(task.shard(), sendsTo, shards, sent);
             return new Ran<>(
                 task.run(
-                    new AttemptContext(resources, reads, job, tasksPerHeap, inbox, empty, spark)),
+                    new AttemptContext(
+                        resources, reads, job, tasksPerHeap, inbox, empty, supervised, spark)),
                 empty);
           };
-      Ran<R> ran =
-          new SupervisedAttempt(resources.driver(), spark, outcomes.id(), task).run(attempt);
+      Ran<R> ran = supervised.run(attempt);
       BundleWriter writer = ran.writer();
       R result = ran.result();
       inject(FaultInjection.Moment.AFTER_WORK, spark);

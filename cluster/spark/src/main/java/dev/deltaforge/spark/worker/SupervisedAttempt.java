@@ -3,7 +3,9 @@ package dev.deltaforge.spark.worker;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.watch.CrashReporter;
 import dev.deltaforge.engine.watch.TaskSupervisor;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.PoisonRecordException;
+import dev.deltaforge.worker.task.CallPermit;
 import dev.deltaforge.worker.task.MapAttempts;
 import dev.deltaforge.worker.task.MapAttempts.Instructions;
 import dev.deltaforge.worker.task.MapReporter;
@@ -34,6 +36,7 @@ final class SupervisedAttempt {
   private final TaskContext spark;
   private final Task<?> task;
   private final MapAttempts.Id id;
+  private long leaseEndNanos = System.nanoTime();
 
   /** All attempts of a task must be given the same {@code stage}. */
   SupervisedAttempt(PluginContext driver, TaskContext spark, long stage, Task<?> task) {
@@ -91,6 +94,24 @@ final class SupervisedAttempt {
     while (!SparkCalls.ask(driver, new CallLease.Request(id), Boolean.class)) {
       pause();
     }
+  }
+
+  /**
+   * Executors outlive a frozen leader, whose successor waits only for a {@link CallPermit} to
+   * lapse. So calls pause unless the driver has confirmed the lease since then. No answer is lost
+   * by that.
+   */
+  synchronized boolean mayCall() {
+    long asked = System.nanoTime();
+    try {
+      if (asked - leaseEndNanos >= 0
+          && SparkCalls.ask(driver, new CallLease.Request(id), Boolean.class)) {
+        leaseEndNanos = asked + CallPermit.LIFE.toNanos();
+      }
+    } catch (DeltaForgeException e) {
+      LoggerFactory.getLogger(SupervisedAttempt.class).debug("The calls wait for the driver", e);
+    }
+    return System.nanoTime() - leaseEndNanos < 0;
   }
 
   private void pause() {

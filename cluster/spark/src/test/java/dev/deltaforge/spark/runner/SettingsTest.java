@@ -2,6 +2,7 @@ package dev.deltaforge.spark.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.spark.worker.WorkerPlugin;
 import java.util.Optional;
 import org.apache.spark.SparkConf;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,35 @@ class SettingsTest {
     assertThat(tries * conf.getTimeAsSeconds("spark.shuffle.io.connectionCreationTimeout"))
         .as("seconds for which a missing link is tried")
         .isGreaterThanOrEqualTo(60);
+  }
+
+  @Test
+  void ourSettingsFollowFromTheTeams() {
+    SparkConf conf =
+        Settings.withDefaults(
+            new SparkConf(false)
+                .set("spark.executor.heartbeatInterval", "60s")
+                .set("spark.task.maxFailures", "4")
+                .set("spark.rpc.message.maxSize", "16"));
+
+    assertThat(conf.getTimeAsSeconds("spark.storage.blockManagerHeartbeatTimeoutMs"))
+        .isEqualTo(180);
+    assertThat(conf.get("spark.excludeOnFailure.task.maxTaskAttemptsPerNode")).isEqualTo("3");
+    assertThat(conf.getSizeAsMb("spark.shuffle.mapOutput.minSizeForBroadcast")).isEqualTo(16);
+  }
+
+  @Test
+  void underEncryptionNoExecutorHoldsAWorker() {
+    SparkConf team = new SparkConf(false).set("spark.network.crypto.enabled", "true");
+
+    var unused =
+        ExecutorWorkers.runner(
+            null,
+            team,
+            conf -> {
+              assertThat(WorkerPlugin.linkSecret(conf)).isEmpty();
+              return null;
+            });
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.deltaforge.worker.leader.Connection;
 import dev.deltaforge.worker.leader.Lease;
 import dev.deltaforge.worker.link.Address;
 import dev.deltaforge.worker.link.Link;
+import dev.deltaforge.worker.task.DiskWatchdog;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
@@ -240,6 +241,7 @@ final class ChildProcess {
       case 0 -> "The log may say why.";
       case Retirement.OUT_OF_MEMORY ->
           "Out of memory: look for a leak in the job, or give it a larger heap, such as DELTAFORGE_JAVA_OPTS=-Xmx8g.";
+      case DiskWatchdog.HUNG -> "The disk of its temporary folder, or of its cache, hangs.";
       case KILLED -> "It was killed, as by a machine that lacks memory.";
       default -> "Its exit code was %s.".formatted(code);
     };

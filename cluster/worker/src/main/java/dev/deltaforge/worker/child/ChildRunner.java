@@ -13,6 +13,7 @@ import dev.deltaforge.worker.leader.Connection;
 import dev.deltaforge.worker.leader.Crew;
 import dev.deltaforge.worker.leader.Lease;
 import dev.deltaforge.worker.leader.WorkerWorkflow;
+import dev.deltaforge.worker.task.MapAttempts;
 import dev.deltaforge.worker.task.Messages;
 import java.time.Duration;
 import java.util.Collections;
@@ -20,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
@@ -89,7 +89,7 @@ public final class ChildRunner implements Runner {
             recordBudget,
             FaultInjection.NONE,
             storage.route());
-    var workflow = new WorkerWorkflow(new OneChild(), work, shards, slots(), child.deaths());
+    var workflow = new WorkerWorkflow(new OneChild(), work, shards, slots(), failure -> failure);
     synchronized (shared) {
       shared.workflows.add(workflow);
       if (shared.isClosed) {
@@ -133,8 +133,8 @@ public final class ChildRunner implements Runner {
     }
 
     @Override
-    public OptionalLong soleLeaderFrom() {
-      return OptionalLong.empty();
+    public Optional<MapAttempts> deaths() {
+      return Optional.of(child.deaths());
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.worker.link.Link;
 import dev.deltaforge.worker.link.LinkListener;
+import dev.deltaforge.worker.task.DiskWatchdog;
 import dev.deltaforge.worker.task.Worker;
 import dev.deltaforge.zset.BlockCache;
 import java.io.EOFException;
@@ -85,6 +86,7 @@ public final class ChildSide {
             new BlockCache(settings.lookupCacheBytes()));
     Worker worker = new Worker(host, storage, secret, services);
     Retirement.enable().thenAccept(worker::retire);
+    var unused = DiskWatchdog.ofThisProcess();
 
     int port = new LinkListener(HOST, 0, secret, worker::newSession).port();
     new FileOutputStream(FileDescriptor.out).write((PORT + port + "\n").getBytes(UTF_8));

@@ -16,6 +16,7 @@ import dev.deltaforge.worker.link.Address;
 import dev.deltaforge.worker.task.FileList;
 import dev.deltaforge.worker.task.FileToCache;
 import dev.deltaforge.worker.task.Messages;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -23,13 +24,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Runs small work on pairs of workers, and large work on another runner, such as Spark's. The
- * number of shards tells which is which: large work always gets more than the pairs have.
+ * number of shards tells which is which: large work always gets more than the pairs have. Small
+ * work goes there too after a {@link Handover}.
  */
 public final class ClusterRunner implements Runner {
   /**
@@ -44,7 +47,11 @@ public final class ClusterRunner implements Runner {
   /** To ask where a smaller upload lies takes longer than to read it from afar. */
   private static final long LEAST_BYTES_TO_LOCATE = 1 << 20;
 
+  /** A leader that has been replaced loses its workers too, and learns why within this time. */
+  private static final Duration TO_LEARN_OF_A_RIVAL = Duration.ofSeconds(2);
+
   private final WorkerPool pool;
+  private final Handover handover;
   private final Placement placement;
   private final Store store;
   private final SmallRuns settings;
@@ -63,6 +70,7 @@ public final class ClusterRunner implements Runner {
     this.settings = settings;
     this.large = large;
     placement = new Placement(source, pool, store, settings, this::tellHeirs);
+    handover = new Handover(() -> store.head().number(), () -> afterLoss(source));
   }
 
   /**
@@ -191,17 +199,18 @@ public final class ClusterRunner implements Runner {
     if (shards > now.pairs().shards()) {
       return large().open(job, shards);
     }
-
+    JobName name = JobName.of(job);
+    Optional<String> reason = handover.reasonFor(name.key());
+    if (reason.isPresent()) {
+      return openInstead(job, shards, reason.get());
+    }
     var work =
         new Messages.Work(
-            JobName.of(job),
-            true,
-            false,
-            settings.recordBudget(),
-            settings.faults(),
-            store.storage().route());
+            name, true, false, settings.recordBudget(), settings.faults(), store.storage().route());
     Crew crew = pool.crewOf(now.pairs(), placement::listed, shards, settings.gridAbove());
-    var workflow = new WorkerWorkflow(crew, work, shards, Integer.MAX_VALUE, pool.deaths());
+    var workflow =
+        new WorkerWorkflow(
+            crew, work, shards, Integer.MAX_VALUE, failure -> handover.after(name.key(), failure));
     synchronized (workflows) {
       workflows.add(workflow);
       if (isClosed) {
@@ -240,6 +249,26 @@ public final class ClusterRunner implements Runner {
     placement.close();
     pool.close();
     large.close();
+  }
+
+  private Workflow openInstead(JobCode job, int shards, String reason) {
+    try {
+      return large().open(job, shards);
+    } catch (DeltaForgeException e) {
+      handover.takeBack();
+      throw new DeltaForgeException(
+          e.code(),
+          "%s Spark was to take this run from the workers. %s".formatted(e.getMessage(), reason),
+          e);
+    }
+  }
+
+  private void afterLoss(WorkerSource source) {
+    source.expectReplacements();
+    if (source.outlivesLeaders()) {
+      // A new application would end that of the next leader.
+      LockSupport.parkNanos(TO_LEARN_OF_A_RIVAL.toNanos());
+    }
   }
 
   /** A worker that is new, or back, should be warm by the next run. */

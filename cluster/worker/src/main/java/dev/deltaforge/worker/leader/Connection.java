@@ -89,6 +89,11 @@ public final class Connection implements AutoCloseable {
     return !retirement.isDone() && !standing.isBehind();
   }
 
+  /** Returns whether it would begin a task now, and is likely to finish it. */
+  boolean isSound() {
+    return isFree() && !standing.isFailing();
+  }
+
   /** Returns whether a run may depend on it. */
   boolean isFit() {
     return isFree() && !standing.isOnProbation();

@@ -1,8 +1,9 @@
 package dev.deltaforge.worker.leader;
 
+import dev.deltaforge.worker.task.MapAttempts;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The workers that one workflow may use. For that workflow's thread. */
@@ -32,11 +33,27 @@ public interface Crew extends AutoCloseable {
   /** Says in a sentence what became of a worker whose link has closed. */
   String fate(Connection lost);
 
+  /** Returns whether an earlier leader's attempts may still have effects outside their run. */
+  default boolean mayHaveRivals() {
+    return false;
+  }
+
   /**
-   * Returns the {@link System#nanoTime} from which no earlier leader's attempt has any effect, or
-   * nothing if no attempt outlives its link.
+   * Returns the account of deaths if the one worker is a child, which ends with its link. Of any
+   * other worker, a closed link does not show that it has died. The account outlives the workflow.
    */
-  OptionalLong soleLeaderFrom();
+  default Optional<MapAttempts> deaths() {
+    return Optional.empty();
+  }
+
+  /** A child is watched by its parent, which closes the link if it has to. */
+  default boolean isAlone() {
+    return deaths().isPresent();
+  }
+
+  default boolean hears(Connection worker) {
+    return isAlone() || worker.answers();
+  }
 
   @Override
   void close();

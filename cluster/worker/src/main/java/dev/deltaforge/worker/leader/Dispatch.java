@@ -88,15 +88,19 @@ final class Dispatch {
             isRetry,
             attempt.task,
             gatherInbox(attempt),
-            attempt.task.hasExternalEffects() && !workflow.isAlone(),
+            attempt.task.hasExternalEffects() && !workflow.crew.isAlone(),
             attempt.mapping == null
                 ? null
-                : workflow.deaths.receive(new MapAttempts.Begins(attempt.mapping)),
+                : workflow
+                    .crew
+                    .deaths()
+                    .orElseThrow()
+                    .receive(new MapAttempts.Begins(attempt.mapping)),
             attempt.routes.map(Connection::address));
     // A worker's own tasks come first, so a shadow has as long as its absence costs the stage.
     List<Messages.Order> queue = orders.computeIfAbsent(attempt.worker, first -> new ArrayList<>());
     boolean isOwn = workflow.crew.pair(attempt.task.shard()).get(0) == attempt.worker;
-    queue.add(isOwn && !workflow.isAlone() ? 0 : queue.size(), order);
+    queue.add(isOwn && !workflow.crew.isAlone() ? 0 : queue.size(), order);
   }
 
   void send() {

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class Placement implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Placement.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration FOR_A_FIRST_ANSWER = Duration.ofSeconds(3);
 
   /** The workers at one moment. There are no pairs if none is in reach. */
   record View(Pairs pairs, List<Member> listed) {
@@ -48,11 +49,8 @@ final class Placement implements AutoCloseable {
       pairing.awaitNobody();
     }
 
-    // A server that has just started has no list yet, but the recorded workers may well answer.
     long start = System.nanoTime();
-    while (refresh().pairs.shards() < recorded.shards()
-        && view.listed.isEmpty()
-        && System.nanoTime() - start < PERIOD.toNanos()) {
+    while (mayGetPairs(Duration.ofNanos(System.nanoTime() - start))) {
       LockSupport.parkNanos(PERIOD.toNanos() / 50);
     }
     var unused =
@@ -92,6 +90,14 @@ final class Placement implements AutoCloseable {
     timer.shutdown();
   }
 
+  /** A server that has just started has no list yet, but the recorded workers may well answer. */
+  private boolean mayGetPairs(Duration waited) {
+    View now = refresh();
+    return now.listed.isEmpty()
+        ? now.pairs.shards() < recorded.shards() && waited.compareTo(PERIOD) < 0
+        : now.pairs.shards() == 0 && waited.compareTo(FOR_A_FIRST_ANSWER) < 0;
+  }
+
   private synchronized View refresh() {
     List<Member> listed = source.members();
     Pairs pairs =
@@ -127,7 +133,7 @@ final class Placement implements AutoCloseable {
         LOG.info("Small runs have {} shards, on these workers: {}", now.shards(), now.owners());
         recorded = now;
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       LOG.warn("Cannot look after the workers.", e);
     }
   }

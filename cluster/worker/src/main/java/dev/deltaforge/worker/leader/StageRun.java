@@ -5,6 +5,7 @@ import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.NoExecutorException;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.PoisonRecordException;
@@ -19,7 +20,6 @@ import java.lang.reflect.UndeclaredThrowableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,15 @@ final class StageRun<R extends Serializable> {
   /** As on Spark. With three, 1% of failures would end one run in 250 that has 4,000 tasks. */
   private static final int MOST_FAILURES = 10;
 
+  /** A task that takes so many workers along is the likely cause, and must not take more. */
+  private static final int MOST_LOSSES = 2;
+
+  /** A child is replaced, and so many deaths name a record. */
+  private static final int MOST_DEATHS = 3;
+
+  /** If calls fail on so many workers, the fault is the service's. One is of another pair. */
+  private static final int MOST_CALLERS = 3;
+
   /** If so many workers fall silent over one task, the task is the likely cause. */
   private static final int MOST_AT_ONCE = 3;
 
@@ -50,10 +60,15 @@ final class StageRun<R extends Serializable> {
   /** The same without a median, outside a run, or for a worker that lacks the shard's cache. */
   private static final Duration BEFORE_LATE_HEDGE = Duration.ofSeconds(10);
 
-  private static final Duration WITHOUT_ANY_WORKER = Duration.ofSeconds(15);
+  /** Two workers may be stuck while most tasks have ended. It outlasts a record's usual budget. */
+  private static final Duration BEFORE_A_THIRD = Duration.ofSeconds(30);
 
-  /** A record that kills is found only if this leader goes on counting the deaths. */
-  private static final Duration FOR_A_REPLACEMENT = Duration.ofSeconds(60);
+  private static final Duration WITHOUT_ANY_WORKER = Duration.ofSeconds(10);
+
+  /** After a poison record, the least time for the other tasks to name theirs. */
+  private static final Duration FOR_MORE_POISON = Duration.ofSeconds(10);
+
+  private static final Duration FOR_A_STOP = Duration.ofSeconds(5);
 
   /** If more attempts complain of missing blocks, the workers are probably just slow to send. */
   private static final int MOST_PROMPT_REPAIRS = 48;
@@ -66,6 +81,7 @@ final class StageRun<R extends Serializable> {
     final List<Try> tries = new ArrayList<>();
     final List<Connection> failedOn = new ArrayList<>();
     int started;
+    int losses;
 
     /** Null, unless its owner is on probation. */
     Try shadow;
@@ -76,8 +92,11 @@ final class StageRun<R extends Serializable> {
   }
 
   private final WorkerWorkflow workflow;
+  private final Crew crew;
+  private final WorkerChoice choice;
   private final Stage<R> stage;
   private final AttemptLog log;
+  private final long startNanos = System.nanoTime();
   private final Map<Integer, Pending> pending = new LinkedHashMap<>();
   private final Map<Integer, Try> tries = new HashMap<>();
   private final Map<Integer, WorkerWorkflow.Winner> winnersByShard = new HashMap<>();
@@ -88,6 +107,14 @@ final class StageRun<R extends Serializable> {
 
   private long lastWithWorkersNanos = System.nanoTime();
   private String lastLoss = "A worker that holds blocks does not answer.";
+  private boolean hasLostAWorker;
+
+  /** Whether the last death has narrowed the search for a record that kills. */
+  private boolean hasNarrowed;
+
+  /** After a failure, when the attempts that go on are stopped, or else left behind. */
+  private long deadlineNanos;
+
   private int complaints;
   private Throwable failure;
   private boolean isStopping;
@@ -95,6 +122,8 @@ final class StageRun<R extends Serializable> {
 
   StageRun(WorkerWorkflow workflow, Stage<R> stage) {
     this.workflow = workflow;
+    crew = workflow.crew;
+    choice = new WorkerChoice(crew);
     this.stage = stage;
     log = new AttemptLog("workers", stage);
     stage.tasks().forEach(task -> pending.put(task.shard(), new Pending(task)));
@@ -105,7 +134,7 @@ final class StageRun<R extends Serializable> {
     return failure == null
         ? pending.isEmpty()
         : System.nanoTime() - quietFromNanos >= 0
-            && tries.values().stream().noneMatch(it -> isHeard(it.worker) || hasPermit(it));
+            && tries.values().stream().noneMatch(it -> crew.hears(it.worker) || hasPermit(it));
   }
 
   /** Returns whether {@link #advance} has something to do that should not wait for a round. */
@@ -118,12 +147,14 @@ final class StageRun<R extends Serializable> {
   }
 
   @SuppressWarnings("unchecked") // An attempt reports its own task's result.
-  List<R> results() {
+  List<R> results(UnaryOperator<Throwable> onFailure) {
     log.write();
-    if (failure instanceof Error error) {
-      throw error;
-    } else if (failure != null) {
-      throw failure instanceof RuntimeException e ? e : new UndeclaredThrowableException(failure);
+    if (failure != null) {
+      Throwable thrown = onFailure.apply(failure);
+      if (thrown instanceof Error error) {
+        throw error;
+      }
+      throw thrown instanceof RuntimeException e ? e : new UndeclaredThrowableException(thrown);
     }
     winnersByShard.values().forEach(it -> workflow.winners.put(it.done().attempt(), it));
     return stage.tasks().stream()
@@ -141,25 +172,41 @@ final class StageRun<R extends Serializable> {
     isUrgent = false;
     tries.values().forEach(this::repair);
     if (failure != null) {
+      windDown();
       return;
     }
-
-    Dispatch dispatch = new Dispatch(workflow, stage, this::hostOf);
+    Dispatch dispatch = new Dispatch(workflow, stage, shard -> choice.of(shard, any -> true));
     long slowNanos = slowNanos();
     for (Pending task : pending.values()) {
       workerDueFor(task, slowNanos).ifPresent(worker -> launch(task, worker, dispatch));
     }
     dispatch.send();
 
-    if (tries.values().stream().anyMatch(it -> isHeard(it.worker))
+    if (tries.values().stream().anyMatch(it -> crew.hears(it.worker))
         || pending.values().stream().anyMatch(this::mustWait)) {
       lastWithWorkersNanos = System.nanoTime();
-    } else if (System.nanoTime() - lastWithWorkersNanos
-        > (workflow.deaths.hasDeaths() ? FOR_A_REPLACEMENT : WITHOUT_ANY_WORKER).toNanos()) {
+    } else if (System.nanoTime() - lastWithWorkersNanos > WITHOUT_ANY_WORKER.toNanos()) {
+      String message = "No worker answers for stage '%s'.".formatted(stage.name());
       abandon(
-          new NoExecutorException(
-              "No worker answers for stage '%s'. Nothing was published; run again."
-                  .formatted(stage.name())));
+          hasLostAWorker
+              ? new DeltaForgeException(ErrorCode.UNAVAILABLE, message + " " + lastLoss)
+              : new NoExecutorException(message));
+    }
+  }
+
+  /** A worker that answers may have a hung disk. A child in that state ends by itself. */
+  private void windDown() {
+    if (crew.isAlone() || System.nanoTime() - deadlineNanos < 0) {
+      return;
+    } else if (!isStopping) {
+      stopAll();
+      return;
+    }
+    for (Try stuck : List.copyOf(tries.values())) {
+      if (!hasPermit(stuck)) {
+        stuck.expectWithin(workflow, 0);
+        forget(stuck);
+      }
     }
   }
 
@@ -181,10 +228,12 @@ final class StageRun<R extends Serializable> {
         }
         repair(attempt);
       } else if (report instanceof Messages.Done done) {
-        win(attempt, done);
-      } else {
+        finish(attempt, done);
+      } else if (report instanceof Messages.Failed failed) {
         end(attempt, /* succeeded= */ false);
-        retryAfter(attempt, ((Messages.Failed) report).failure());
+        if (!failed.isWorthARetry() || failedOn(attempt) >= MOST_FAILURES) {
+          fail(failed.failure());
+        }
       }
     }
   }
@@ -195,14 +244,16 @@ final class StageRun<R extends Serializable> {
         && attempt.repair != null
         && !isStopping
         && System.nanoTime() - attempt.repairFromNanos >= 0
-        && isHeard(attempt.worker)
+        && crew.hears(attempt.worker)
         && !attempt.repair.advance()) {
-      abandon(LostBlockException.withWorker(lastLoss));
+      abandon(lostBlocks());
     }
   }
 
-  private boolean isHeard(Connection worker) {
-    return workflow.isAlone() || worker.answers();
+  private LostBlockException lostBlocks() {
+    return hasNarrowed
+        ? LostBlockException.afterProgress(lastLoss)
+        : LostBlockException.withWorker(lastLoss);
   }
 
   private boolean hasPermit(Try attempt) {
@@ -210,8 +261,12 @@ final class StageRun<R extends Serializable> {
         && System.nanoTime() - attempt.permitNanos <= CallPermit.LIFE.toNanos();
   }
 
+  private boolean hasMedian() {
+    return 2 * nanosOfWinners.size() >= stage.tasks().size();
+  }
+
   private long slowNanos() {
-    if (2 * nanosOfWinners.size() < stage.tasks().size()) {
+    if (!hasMedian()) {
       return BEFORE_LATE_HEDGE.toNanos();
     }
     // They have come in about the order of their times.
@@ -221,15 +276,8 @@ final class StageRun<R extends Serializable> {
   }
 
   private boolean mustWait(Pending task) {
-    long now = System.nanoTime();
     return task.task.hasExternalEffects()
-        && (now - quietFromNanos < 0 || now - workflow.crew.soleLeaderFrom().orElse(now) < 0);
-  }
-
-  /** Returns whether two attempts of a task may run at once. */
-  private boolean mayRace(Task<?> task) {
-    // A record may be what kills, and must not take two workers at once.
-    return !task.hasExternalEffects() && !(task.mapsRecords() && workflow.deaths.hasDeaths());
+        && (System.nanoTime() - quietFromNanos < 0 || crew.mayHaveRivals());
   }
 
   /** Returns the worker on which a task should get another attempt now, if it should. */
@@ -238,64 +286,41 @@ final class StageRun<R extends Serializable> {
     if (task.task.hasExternalEffects()) {
       // Its permit lapses unless it is renewed, so only then is it of no more use.
       List.copyOf(task.tries).stream()
-          .filter(it -> !isHeard(it.worker) && !hasPermit(it))
-          .forEach(this::stop);
+          .filter(it -> !crew.hears(it.worker) && !hasPermit(it))
+          .forEach(it -> stop(it, /* hasLost= */ false));
     }
     if (task.tries.isEmpty()) {
-      return mustWait(task) ? Optional.empty() : best(shard, any -> true, task.failedOn);
+      return mustWait(task) ? Optional.empty() : choice.of(task.task, any -> true, task.failedOn);
     }
 
-    long age = task.tries.size() == 1 ? task.tries.get(0).ageNanos() : 0;
-    boolean isSilent = task.tries.stream().noneMatch(it -> isHeard(it.worker));
-    if (!isSilent && age <= slowNanos) {
+    long age = task.tries.get(task.tries.size() - 1).ageNanos();
+    boolean isSlow =
+        age > slowNanos
+            && (task.tries.size() == 1 || (hasMedian() && age > BEFORE_A_THIRD.toNanos()));
+    boolean isSilent = task.tries.stream().noneMatch(it -> crew.hears(it.worker));
+    if (!isSilent && !isSlow) {
       return Optional.empty();
-    } else if (!mayRace(task.task) || task.tries.size() == MOST_AT_ONCE) {
+    } else if (task.task.hasExternalEffects() || task.tries.size() == MOST_AT_ONCE) {
       task.tries.stream().filter(it -> isSilent).forEach(it -> it.worker.closeIfLongSilent());
       return Optional.empty();
     }
     Predicate<Connection> isOther = it -> task.tries.stream().noneMatch(own -> own.worker == it);
     return isSilent || age > BEFORE_LATE_HEDGE.toNanos()
-        ? best(shard, isOther, task.failedOn)
-        : workflow.crew.pair(shard).stream()
-            .filter(isOther.and(Connection::isFit).and(this::isHeard))
+        ? choice.of(task.task, isOther, task.failedOn)
+        : crew.pair(shard).stream()
+            .filter(isOther.and(Connection::isFit).and(crew::hears))
+            .filter(it -> !task.failedOn.contains(it))
             .findFirst();
-  }
-
-  private Optional<Connection> hostOf(int shard) {
-    return best(shard, any -> true, List.of());
-  }
-
-  /** The one place that chooses a worker. A first retry stays with its warm cache. */
-  private Optional<Connection> best(
-      int shard, Predicate<Connection> isEligible, List<Connection> failedOn) {
-    List<Connection> pair = workflow.crew.pair(shard);
-    Predicate<Connection> isUsable = isEligible.and(this::isHeard);
-    Predicate<Connection> isFresh = isUsable.and(it -> Collections.frequency(failedOn, it) < 2);
-    return first(pair, isFresh.and(Connection::isFit))
-        .or(() -> first(pair, isFresh.and(Connection::isFree)))
-        .or(() -> first(pair, isFresh))
-        .or(() -> workflow.crew.others(shard).filter(isFresh).findFirst())
-        .or(() -> first(pair, isUsable))
-        .or(() -> workflow.crew.others(shard).filter(isUsable).findFirst());
-  }
-
-  private static Optional<Connection> first(List<Connection> pair, Predicate<Connection> suits) {
-    for (Connection worker : pair) {
-      if (suits.test(worker)) {
-        return Optional.of(worker);
-      }
-    }
-    return Optional.empty();
   }
 
   private void launch(Pending pendingTask, Connection worker, Dispatch dispatch) {
     Task<?> task = pendingTask.task;
     int number = workflow.nextAttempt();
     MapAttempts.Id mapping =
-        task.mapsRecords()
+        task.mapsRecords() && crew.isAlone()
             ? new MapAttempts.Id(idOf(task), workflow.id + number, worker.name())
             : null;
-    Connection partner = best(task.shard(), it -> it != worker, List.of()).orElse(null);
+    Connection partner = choice.of(task.shard(), it -> it != worker).orElse(null);
     Try attempt =
         new Try(number, task, worker, mapping, dispatch.routes(task.shard(), worker, partner));
     boolean isRetry = pendingTask.started++ > 0;
@@ -307,13 +332,13 @@ final class StageRun<R extends Serializable> {
     dispatch.add(attempt, isRetry);
     isUrgent |= attempt.repair != null;
 
-    Connection owner = workflow.crew.pair(task.shard()).get(0);
+    Connection owner = crew.pair(task.shard()).get(0);
     if (owner != worker
         && !isRetry
         && owner.isFree()
         && owner.answers()
         && workflow.shuffles(stage)
-        && mayRace(task)) {
+        && !task.hasExternalEffects()) {
       pendingTask.shadow =
           new Try(workflow.nextAttempt(), task, owner, null, Routes.none(workflow.shards));
       dispatch.add(pendingTask.shadow, /* isRetry= */ false);
@@ -331,11 +356,32 @@ final class StageRun<R extends Serializable> {
   private void answer(Link.Question question, Messages.Report report) {
     Try attempt = tries.get(report.attempt());
     if (attempt != null && report instanceof Messages.Maps maps) {
-      workflow.deaths.receive(new MapAttempts.Maps(attempt.mapping, maps.range()));
+      deaths().receive(new MapAttempts.Maps(attempt.mapping, maps.range()));
     } else if (attempt != null && !isStopping) {
       attempt.permitNanos = System.nanoTime();
     }
     question.answer(() -> attempt != null && !isStopping);
+  }
+
+  /**
+   * A result with failed calls counts only if it saves answers, or no other worker is left to try.
+   */
+  private void finish(Try attempt, Messages.Done done) {
+    List<Connection> failedOn = pending.get(attempt.task.shard()).failedOn;
+    if (done.result() instanceof Workflow.Caller caller && caller.hasFailedCalls()) {
+      boolean hasOther =
+          failedOn.size() + 1 < MOST_CALLERS
+              && choice
+                  .of(attempt.task.shard(), it -> it != attempt.worker && !failedOn.contains(it))
+                  .isPresent();
+      if (hasOther && !caller.savesAnswers()) {
+        end(attempt, /* succeeded= */ false);
+        var unused = failedOn(attempt);
+        return;
+      }
+      failedOn.clear();
+    }
+    win(attempt, done);
   }
 
   private void win(Try attempt, Messages.Done done) {
@@ -347,7 +393,7 @@ final class StageRun<R extends Serializable> {
       if (loser.number < attempt.number) {
         loser.expectWithin(workflow, 0);
       }
-      stop(loser);
+      stop(loser, /* hasLost= */ true);
     }
     if (task.shadow != null) {
       task.shadow.expectWithin(workflow, attempt.ageNanos() + LEAST_BEFORE_HEDGE.toNanos() / 4);
@@ -355,7 +401,7 @@ final class StageRun<R extends Serializable> {
     // The task is sound, so the fault was theirs: a full disk, say.
     task.failedOn.stream()
         .filter(worker -> worker != attempt.worker)
-        .forEach(worker -> worker.standing().putOnProbation());
+        .forEach(worker -> worker.standing().failedAlone(attempt.task));
     pending.remove(shard);
 
     winnersByShard.put(shard, new WorkerWorkflow.Winner(done, attempt.worker, attempt.routes));
@@ -363,17 +409,17 @@ final class StageRun<R extends Serializable> {
     workflow.count(new TaskCounts(1, 0, 0, done.blocks()));
   }
 
-  private void stop(Try attempt) {
+  private void stop(Try attempt, boolean hasLost) {
     BitSet one = new BitSet();
     one.set(attempt.number);
-    attempt.worker.link().send(new Messages.Stop(workflow.id, one));
+    attempt.worker.link().send(new Messages.Stop(workflow.id, one, hasLost));
     end(attempt, /* succeeded= */ false);
   }
 
   private void end(Try attempt, boolean succeeded) {
     forget(attempt);
     if (attempt.mapping != null) {
-      workflow.deaths.receive(new MapAttempts.Ends(attempt.mapping, succeeded));
+      deaths().receive(new MapAttempts.Ends(attempt.mapping, succeeded));
     }
   }
 
@@ -383,47 +429,56 @@ final class StageRun<R extends Serializable> {
     pending.get(attempt.task.shard()).tries.remove(attempt);
   }
 
-  private void retryAfter(Try attempt, Throwable thrown) {
-    List<Connection> failedOn = pending.get(attempt.task.shard()).failedOn;
-    failedOn.add(attempt.worker);
+  /** Notes where a task has failed, and returns how often it has. */
+  private int failedOn(Try attempt) {
+    List<Connection> workers = pending.get(attempt.task.shard()).failedOn;
+    workers.add(attempt.worker);
     isUrgent = true;
-    if (failedOn.size() == MOST_FAILURES
-        || !(thrown instanceof DeltaForgeException known
-            && known.code().blame() == ErrorCode.Blame.CIRCUMSTANCE)) {
-      fail(thrown);
-    }
+    return workers.size();
   }
 
   private void lose(Connection worker) {
     lastLoss =
-        "The worker process was lost in stage '%s'. %s"
-            .formatted(stage.name(), workflow.crew.fate(worker));
+        "The worker process was lost in stage '%s'. %s".formatted(stage.name(), crew.fate(worker));
     LOG.warn(lastLoss);
     List<Try> lost = tries.values().stream().filter(it -> it.worker == worker).toList();
-    if (!workflow.isAlone() && worker.link().framesHeard() == 0) {
+    if (!crew.isAlone() && worker.link().framesHeard() == 0) {
       // It was gone before it got them, so this says nothing of their tasks.
       lost.forEach(attempt -> end(attempt, /* succeeded= */ false));
       isUrgent = true;
       return;
     }
+    hasLostAWorker = true;
+    hasNarrowed = false;
     lost.forEach(this::forget);
-
-    for (Try attempt : lost) {
-      if (attempt.mapping != null) {
-        workflow
-            .deaths
-            .takeCulprit(attempt.mapping.task())
-            .ifPresent(record -> fail(new PoisonRecordException(List.of(record), null)));
-      }
-    }
+    lost.stream().filter(it -> it.mapping != null).forEach(it -> countDeath(it.mapping.task()));
     for (Try attempt : lost) {
       // Only the link may have broken, and the worker need not know yet.
-      if (!workflow.isAlone() && hasPermit(attempt)) {
+      if (!crew.isAlone() && hasPermit(attempt)) {
         long lapse = attempt.permitNanos + CallPermit.LIFE.toNanos();
         quietFromNanos = lapse - quietFromNanos > 0 ? lapse : quietFromNanos;
       }
-      retryAfter(attempt, LostBlockException.withWorker(lastLoss));
+      var unused = failedOn(attempt);
+      int losses = ++pending.get(attempt.task.shard()).losses;
+      if (crew.isAlone() && losses >= MOST_DEATHS) {
+        fail(lostBlocks());
+      } else if (!crew.isAlone() && losses >= MOST_LOSSES) {
+        fail(
+            new DeltaForgeException(ErrorCode.UNAVAILABLE, "A task lost two workers. " + lastLoss));
+      }
     }
+  }
+
+  private void countDeath(MapAttempts.TaskId task) {
+    hasNarrowed |= deaths().hasNarrowed(task);
+    deaths()
+        .takeCulprit(task)
+        .ifPresent(record -> fail(new PoisonRecordException(List.of(record), null)));
+  }
+
+  /** Only a child's attempts report their records. */
+  private MapAttempts deaths() {
+    return crew.deaths().orElseThrow();
   }
 
   /** After a poison record the other tasks still run, so that one run names all such records. */
@@ -433,6 +488,8 @@ final class StageRun<R extends Serializable> {
       failure = some.plus(more);
     } else if (failure == null) {
       failure = next;
+      long now = System.nanoTime();
+      deadlineNanos = now + Math.max(FOR_MORE_POISON.toNanos(), now - startNanos);
     }
 
     if (!(failure instanceof PoisonRecordException poison) || poison.isFull()) {
@@ -444,12 +501,13 @@ final class StageRun<R extends Serializable> {
   private void stopAll() {
     if (!isStopping) {
       isStopping = true;
+      deadlineNanos = System.nanoTime() + FOR_A_STOP.toNanos();
       BitSet all = new BitSet();
       tries.keySet().forEach(all::set);
       tries.values().stream()
           .map(it -> it.worker)
           .distinct()
-          .forEach(worker -> worker.link().send(new Messages.Stop(workflow.id, all)));
+          .forEach(worker -> worker.link().send(new Messages.Stop(workflow.id, all, false)));
     }
   }
 }

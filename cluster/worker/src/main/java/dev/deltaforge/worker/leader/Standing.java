@@ -1,6 +1,8 @@
 package dev.deltaforge.worker.leader;
 
+import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.worker.task.Messages;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -9,11 +11,15 @@ import java.util.Map;
  * slow link: a worker that has come back, was late twice in a short time, or failed where another
  * succeeded, is on probation. Its partner then runs its tasks, and it runs each as a
  * <em>shadow</em>, which never counts. That warms it, and about one run without a late shadow ends
- * the probation. Thread-safe.
+ * the probation. One that has failed also comes after the workers of other pairs, and a shadow that
+ * fails starts its probation anew. Thread-safe.
  */
 final class Standing {
   private static final int DEBT_OF_LATENESS = 4;
   private static final int MOST_DEBT = 2 * DEBT_OF_LATENESS;
+
+  /** No shadow calls a service, so only time can restore the trust in a route to one. */
+  private static final Duration WITHOUT_CALLS = Duration.ofMinutes(10);
 
   private record Name(long workflow, int attempt) {}
 
@@ -22,6 +28,8 @@ final class Standing {
 
   private int debt;
   private boolean isOnProbation;
+  private boolean isFailing;
+  private long callsFromNanos = System.nanoTime();
 
   Standing(boolean isNew) {
     owe(isNew ? MOST_DEBT : 0);
@@ -40,7 +48,9 @@ final class Standing {
   /** Takes an attempt's last report. */
   synchronized void hear(Messages.Report report) {
     Long due = dueNanos.remove(new Name(report.channel(), report.attempt()));
-    if (isPast(due)) {
+    if (isFailing && report instanceof Messages.Failed failed && failed.isWorthARetry()) {
+      owe(MOST_DEBT);
+    } else if (isPast(due)) {
       owe(DEBT_OF_LATENESS);
     } else if (report instanceof Messages.Done) {
       owe(-1);
@@ -49,6 +59,24 @@ final class Standing {
 
   synchronized void putOnProbation() {
     owe(MOST_DEBT);
+  }
+
+  /** Notes that it has failed a task which another worker has finished. */
+  synchronized void failedAlone(Task<?> task) {
+    putOnProbation();
+    isFailing = true;
+    if (task.hasExternalEffects()) {
+      callsFromNanos = System.nanoTime() + WITHOUT_CALLS.toNanos();
+    }
+  }
+
+  synchronized boolean isFailing() {
+    return isFailing;
+  }
+
+  /** Returns whether it should get tasks that call a service. */
+  synchronized boolean mayCall() {
+    return isPast(callsFromNanos);
   }
 
   /** Returns whether an overdue attempt still has one of its threads. */
@@ -68,6 +96,7 @@ final class Standing {
   private void owe(int more) {
     debt = Math.max(0, Math.min(MOST_DEBT, debt + more));
     isOnProbation = debt > (isOnProbation ? 0 : DEBT_OF_LATENESS);
+    isFailing &= isOnProbation;
   }
 
   private static boolean isPast(Long nanos) {

@@ -1,14 +1,13 @@
 package dev.deltaforge.worker.leader;
 
 import dev.deltaforge.worker.link.Address;
+import dev.deltaforge.worker.link.Link;
 import dev.deltaforge.worker.task.CallPermit;
-import dev.deltaforge.worker.task.MapAttempts;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -36,8 +35,7 @@ public final class WorkerPool implements AutoCloseable {
   private final byte[] secret;
   private final long term;
   private final Map<Address, Dialled> byAddress = new ConcurrentHashMap<>();
-  private final Map<String, Connection> byName = new ConcurrentHashMap<>();
-  private final MapAttempts deaths = new MapAttempts(this::isAlive);
+
   private final long soleLeaderFrom;
   private volatile long patientUntilNanos = System.nanoTime();
   private volatile boolean isClosed;
@@ -71,11 +69,10 @@ public final class WorkerPool implements AutoCloseable {
     return connection.answers() && connection.link().framesHeard() > 0;
   }
 
-  /** Returns whether a worker has been heard on its open connection, or may be in a moment. */
+  /** Returns whether a worker has been heard on its open connection, however long ago. */
   boolean reaches(Address worker) {
-    Connection connection = to(worker);
-    return connection.answers()
-        || (connection.link().framesHeard() > 0 && !connection.link().isClosed());
+    Link link = to(worker).link();
+    return link.framesHeard() > 0 && !link.isClosed();
   }
 
   /** Probes the owners, and closes the connections to all but them and the listed workers. */
@@ -138,17 +135,13 @@ public final class WorkerPool implements AutoCloseable {
       }
 
       @Override
-      public OptionalLong soleLeaderFrom() {
-        return OptionalLong.of(soleLeaderFrom);
+      public boolean mayHaveRivals() {
+        return System.nanoTime() - soleLeaderFrom < 0;
       }
 
       @Override
       public void close() {}
     };
-  }
-
-  MapAttempts deaths() {
-    return deaths;
   }
 
   @Override
@@ -173,17 +166,10 @@ public final class WorkerPool implements AutoCloseable {
       var connection = new Connection(worker, secret, term, /* isDoubted= */ known != null);
       known = new Dialled(connection, System.nanoTime());
       byAddress.put(worker, known);
-      byName.values().removeIf(it -> it.link().isClosed());
-      byName.put(connection.name(), connection);
     }
     if (isClosed) {
       known.connection.close();
     }
     return known.connection;
-  }
-
-  private boolean isAlive(String connection) {
-    Connection known = byName.get(connection);
-    return known != null && !known.link().isClosed();
   }
 }

@@ -15,6 +15,9 @@ public interface WorkerSource {
     return true;
   }
 
+  /** Says that a task may have ended them all, so that Spark should wait longer for executors. */
+  default void expectReplacements() {}
+
   /** Returns how many of them a store of this size deserves. */
   default int deservedBy(long storeBytes) {
     // Beyond 512, one more worker adds more files and messages than it takes work off the rest.

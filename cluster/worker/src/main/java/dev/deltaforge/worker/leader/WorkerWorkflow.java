@@ -5,7 +5,6 @@ import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.task.WorkflowStatus;
 import dev.deltaforge.protocol.Machines;
 import dev.deltaforge.protocol.TaskCounts;
-import dev.deltaforge.worker.task.MapAttempts;
 import dev.deltaforge.worker.task.Messages;
 import dev.deltaforge.worker.task.Routes;
 import java.io.Serializable;
@@ -20,6 +19,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /**
  * Runs stages on workers, and remembers the attempt of each task that counts. Later stages get the
@@ -38,7 +38,7 @@ public final class WorkerWorkflow implements Workflow {
   final Crew crew;
   final Messages.Work work;
   final int shards;
-  final MapAttempts deaths;
+  private final UnaryOperator<Throwable> onFailure;
 
   /** By attempt. */
   final Map<Integer, Winner> winners = new HashMap<>();
@@ -52,13 +52,16 @@ public final class WorkerWorkflow implements Workflow {
   private volatile int running;
   private volatile RuntimeException reasonToStop;
 
-  /** {@code deaths} must outlive it, since a run starts again after a worker's death. */
-  public WorkerWorkflow(Crew crew, Messages.Work work, int shards, int slots, MapAttempts deaths) {
+  /**
+   * {@code onFailure} gets what has ended a stage that was still wanted, and says what to throw.
+   */
+  public WorkerWorkflow(
+      Crew crew, Messages.Work work, int shards, int slots, UnaryOperator<Throwable> onFailure) {
     this.crew = crew;
     this.work = work;
     this.shards = shards;
     this.slots = slots;
-    this.deaths = deaths;
+    this.onFailure = onFailure;
   }
 
   /** An interrupt ends nothing, since no task should still write when the caller tidies up. */
@@ -84,7 +87,7 @@ public final class WorkerWorkflow implements Workflow {
           isInterrupted = true;
         }
       }
-      return run.results();
+      return run.results(failure -> reasonToStop == null ? onFailure.apply(failure) : failure);
     } finally {
       running = 0;
       if (isInterrupted) {
@@ -140,17 +143,12 @@ public final class WorkerWorkflow implements Workflow {
   /** Returns what the attempts of a stage share. */
   Messages.Work workFor(Stage<?> stage) {
     // Work without a shuffle is compaction or the like, behind which no run should queue.
-    return isAlone() || shuffles(stage) ? work : work.inBackground();
+    return crew.isAlone() || shuffles(stage) ? work : work.inBackground();
   }
 
   boolean shuffles(Stage<?> stage) {
     shuffles |= !stage.sendsTo().isEmpty();
     return shuffles;
-  }
-
-  /** A child is watched by its parent, which closes the link if it has to. */
-  boolean isAlone() {
-    return crew.soleLeaderFrom().isEmpty();
   }
 
   void post(Object event) {

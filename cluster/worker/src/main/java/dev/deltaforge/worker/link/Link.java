@@ -194,7 +194,12 @@ public final class Link implements AutoCloseable {
           progressNanos = System.nanoTime();
         }
         queuedBytes.addAndGet(frame.bytes().length);
-        writer.execute(() -> writeNow(frame));
+        try {
+          writer.execute(() -> writeNow(frame));
+        } catch (OutOfMemoryError noThread) {
+          // No frame may be left out of an open link.
+          fail(noThread);
+        }
       }
     }
   }
@@ -214,7 +219,12 @@ public final class Link implements AutoCloseable {
   }
 
   private void start(Receiver receiver, Greeting greeting) {
-    Daemons.start("link-reader", () -> read(receiver, greeting));
+    try {
+      Daemons.start("link-reader", () -> read(receiver, greeting));
+    } catch (OutOfMemoryError noThread) {
+      close();
+      throw noThread;
+    }
   }
 
   private void read(Receiver receiver, Greeting greeting) {

@@ -51,7 +51,7 @@ public final class LinkListener implements AutoCloseable {
     while (!socket.isClosed()) {
       try {
         keep(Link.accept(socket.accept(), secret, receivers.get()));
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException | Error e) {
         LoggerFactory.getLogger(LinkListener.class).debug("Cannot accept a link.", e);
         LockSupport.parkNanos(AFTER_A_FAILURE.toNanos());
       }

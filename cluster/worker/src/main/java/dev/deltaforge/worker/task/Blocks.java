@@ -4,6 +4,7 @@ import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.worker.task.Messages.Part;
 import dev.deltaforge.worker.task.Messages.Piece;
 import dev.deltaforge.worker.task.Messages.Tail;
@@ -20,7 +21,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.slf4j.LoggerFactory;
 
 /**
  * One workflow's blocks on this worker, made here or received. A piece is named by the attempt that
@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
 final class Blocks implements AutoCloseable {
   static final int PARCEL_BYTES = 512 << 10;
 
+  /** A leader gives up sooner on blocks that are out of its reach. */
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+
   private final Supplier<Spool> newSpool;
   private final NavigableMap<Integer, Spool> spoolsByStage = new TreeMap<>();
   private final Map<Piece, List<ShuffleBlock>> pieces = new HashMap<>();
@@ -36,6 +39,7 @@ final class Blocks implements AutoCloseable {
   /** Pieces of which some blocks are still null. */
   private final Map<Piece, List<ShuffleBlock>> arriving = new HashMap<>();
 
+  private final Map<Piece, DeltaForgeException> refused = new HashMap<>();
   private long lastArrivalNanos = System.nanoTime();
   private int firstStage;
 
@@ -87,21 +91,39 @@ final class Blocks implements AutoCloseable {
     notifyAll();
   }
 
-  /**
-   * Takes copies, unless their stage is over or there is no room. The leader sees to what lacks.
-   */
+  /** Takes copies, unless their stage is over. One without room fails whoever waits for it. */
   synchronized void receive(List<Part> parts) {
-    try {
-      for (Part part : parts) {
+    for (Part part : parts) {
+      try {
         if (part.piece().stage() >= firstStage && !pieces.containsKey(part.piece())) {
           receive(part);
         }
+      } catch (DeltaForgeException e) {
+        refused.put(part.piece(), e);
       }
-    } catch (DeltaForgeException e) {
-      LoggerFactory.getLogger(Blocks.class).warn(e.getMessage());
     }
     lastArrivalNanos = System.nanoTime();
     notifyAll();
+  }
+
+  /**
+   * Throws if a task waits in vain for these attempts' pieces, which it has done since that time. A
+   * refusal counts once, since there may be room for the next attempt.
+   */
+  synchronized void checkComing(int stage, int shard, BitSet attempts, long sinceNanos) {
+    checkOpen(stage);
+    DeltaForgeException refusal = null;
+    for (int at = attempts.nextSetBit(0); at >= 0; at = attempts.nextSetBit(at + 1)) {
+      DeltaForgeException its = refused.remove(new Piece(at, stage, shard));
+      refusal = its == null ? refusal : its;
+    }
+    long now = System.nanoTime();
+    if (refusal != null) {
+      throw refusal;
+    } else if (Math.min(now - sinceNanos, now - lastArrivalNanos) > LONGEST_WAIT.toNanos()) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE, "A task's blocks do not come. Nothing was published; run again.");
+    }
   }
 
   private void receive(Part part) {
@@ -174,6 +196,7 @@ final class Blocks implements AutoCloseable {
     firstStage = Math.max(firstStage, stage);
     pieces.keySet().removeIf(piece -> piece.stage() < stage);
     arriving.keySet().removeIf(piece -> piece.stage() < stage);
+    refused.keySet().removeIf(piece -> piece.stage() < stage);
     spoolsByStage.headMap(stage).values().forEach(Spool::close);
     spoolsByStage.headMap(stage).clear();
     notifyAll();

@@ -12,12 +12,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -52,7 +50,7 @@ final class Exchange implements AutoCloseable {
   private final Supplier<Spool> spools;
   private final byte[] secret;
   private final Map<Long, Blocks> byWorkflow = new HashMap<>();
-  private final Set<Long> claimed = new HashSet<>();
+  private final Map<Long, Link> claimed = new HashMap<>();
   private final Map<Address, Link> peers = new HashMap<>();
 
   Exchange(Supplier<Spool> spools, byte[] secret) {
@@ -61,14 +59,15 @@ final class Exchange implements AutoCloseable {
   }
 
   /** Returns a workflow's blocks, which stay until {@link #drop}. */
-  synchronized Blocks claim(long workflow) {
-    claimed.add(workflow);
+  synchronized Blocks claim(long workflow, Link leader) {
+    claimed.put(workflow, leader);
     return byWorkflow.computeIfAbsent(workflow, first -> new Blocks(spools));
   }
 
-  synchronized void drop(long workflow) {
-    claimed.remove(workflow);
-    Optional.ofNullable(byWorkflow.remove(workflow)).ifPresent(Blocks::close);
+  /** A leader's old link may close only after its new one has claimed the blocks. */
+  synchronized void drop(long workflow, Link leader) {
+    claimed.remove(workflow, leader);
+    dropUnclaimed(workflow);
   }
 
   void receive(Messages.Parcel parcel) {
@@ -165,8 +164,8 @@ final class Exchange implements AutoCloseable {
   }
 
   private synchronized void dropUnclaimed(long workflow) {
-    if (!claimed.contains(workflow)) {
-      drop(workflow);
+    if (!claimed.containsKey(workflow)) {
+      Optional.ofNullable(byWorkflow.remove(workflow)).ifPresent(Blocks::close);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.deltaforge.engine.local.TaskHost;
 import dev.deltaforge.engine.task.AttemptLog;
 import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.task.ShuffleBlock;
+import dev.deltaforge.engine.watch.SupersededException;
 import dev.deltaforge.engine.watch.TaskSupervisor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -45,7 +46,7 @@ final class HostedWorkflow {
     this.storage = storage;
     this.leader = leader;
     lane = host.lane(work.job().key(), work.isCached(), work.isBackground());
-    blocks = exchange.claim(id);
+    blocks = exchange.claim(id, leader);
   }
 
   void launch(Messages.Launch launch) {
@@ -57,12 +58,18 @@ final class HostedWorkflow {
     }
   }
 
-  void stop(BitSet attempts) {
-    running.forEach((number, attempt) -> attempt.isStopped |= attempts.get(number));
+  void stop(BitSet attempts, boolean haveLost) {
+    running.forEach(
+        (number, attempt) -> {
+          if (attempts.get(number)) {
+            attempt.stop(haveLost);
+          }
+        });
   }
 
+  /** What still runs is a shadow or has lost a race, unless it has been stopped before. */
   void stopAll() {
-    running.values().forEach(attempt -> attempt.isStopped = true);
+    running.values().forEach(attempt -> attempt.stop(/* hasLost= */ true));
   }
 
   private final class Attempt extends LaneContext {
@@ -70,6 +77,7 @@ final class HostedWorkflow {
     private final Messages.Order order;
     private final long orderedNanos = System.nanoTime();
     private volatile boolean isStopped;
+    private volatile boolean isSuperseded;
     private volatile CallPermit permit;
     private List<ShuffleBlock> inbox;
     private Blocks.Output output;
@@ -78,6 +86,11 @@ final class HostedWorkflow {
       super(lane);
       this.stage = stage;
       this.order = order;
+    }
+
+    void stop(boolean hasLost) {
+      isSuperseded |= hasLost;
+      isStopped |= !hasLost || order.needsPermit();
     }
 
     void run() {
@@ -166,9 +179,9 @@ final class HostedWorkflow {
       if (!lacking.isEmpty()) {
         leader.send(new Messages.Lacks(id, order.attempt(), lacking));
       }
-      while (!lacking.isEmpty()) {
+      for (long since = System.nanoTime(); !lacking.isEmpty(); ) {
         checkWanted();
-        blocks.checkOpen(stage);
+        blocks.checkComing(stage, shard, lacking, since);
         lacking = blocks.await(stage, shard, lacking, POLL);
       }
       return blocks.of(stage, shard, order.senders());
@@ -210,6 +223,8 @@ final class HostedWorkflow {
     public void checkWanted() {
       if (isStopped) {
         throw new CancellationException("The leader has stopped the attempt.");
+      } else if (isSuperseded) {
+        throw new SupersededException();
       } else if (permit != null) {
         permit.check();
       }

@@ -107,6 +107,17 @@ public final class MapAttempts {
     return Optional.ofNullable(culprit);
   }
 
+  /**
+   * Returns whether a task's last attempt, which has died, told more of where. That may be so twice
+   * before the record is named, since the task may first have been a bystander.
+   */
+  public synchronized boolean hasNarrowed(TaskId task) {
+    List<Range> ranges = List.copyOf(tasks.getOrDefault(task, Map.of()).values());
+    return !ranges.isEmpty()
+        && !ranges.get(ranges.size() - 1).equals(Range.NONE)
+        && ranges.stream().filter(it -> !it.equals(Range.NONE)).count() < DEATHS_TO_BLAME;
+  }
+
   /** Returns whether an executor has died in a map task that has not succeeded since. */
   public synchronized boolean hasDeaths() {
     return tasks.values().stream()

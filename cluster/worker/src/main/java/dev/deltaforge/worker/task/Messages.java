@@ -4,6 +4,9 @@ import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.AttemptLog;
 import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.watch.Heap;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.worker.link.Address;
 import java.io.Serializable;
 import java.time.Duration;
@@ -93,8 +96,12 @@ public final class Messages {
   /** {@code rest} did not fit. What is in neither is not there. */
   public record Fetched(Parcel parcel, List<Tail> rest) implements Serializable {}
 
-  /** Has attempts end soon. Each still reports. */
-  public record Stop(long channel, BitSet attempts) implements Addressed {}
+  /**
+   * Has attempts end soon. Each still reports.
+   *
+   * @param haveLost whether another attempt has finished, so that nobody waits for these
+   */
+  public record Stop(long channel, BitSet attempts, boolean haveLost) implements Addressed {}
 
   /** Stops a workflow's attempts, and drops its blocks. */
   public record End(long channel) implements Addressed {}
@@ -114,7 +121,14 @@ public final class Messages {
       AttemptLog.Times times)
       implements Report {}
 
-  public record Failed(long channel, int attempt, Throwable failure) implements Report {}
+  public record Failed(long channel, int attempt, Throwable failure) implements Report {
+    /** Returns whether the fault may be the moment's or the machine's, as a lack of threads is. */
+    public boolean isWorthARetry() {
+      return failure instanceof DeltaForgeException known
+          ? known.code().blame() == ErrorCode.Blame.CIRCUMSTANCE
+          : failure instanceof OutOfMemoryError && !Heap.ranOut(failure);
+    }
+  }
 
   /** Is a question, so that the leader knows the records before the worker can die on one. */
   public record Maps(long channel, int attempt, MapAttempts.Range range) implements Report {}

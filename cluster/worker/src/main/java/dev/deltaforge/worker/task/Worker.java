@@ -125,9 +125,9 @@ public final class Worker implements AutoCloseable {
         workflows.computeIfAbsent(launch.channel(), id -> begin(launch, from)).launch(launch);
       } else if (message instanceof Messages.Stop stop) {
         Optional.ofNullable(workflows.get(stop.channel()))
-            .ifPresent(it -> it.stop(stop.attempts()));
+            .ifPresent(it -> it.stop(stop.attempts(), stop.haveLost()));
       } else if (message instanceof Messages.End end) {
-        end(end.channel());
+        end(end.channel(), from);
       } else if (message instanceof FileList files) {
         warmer.want(files);
       } else if (((Link.Question) message).asked() instanceof Messages.Fetch fetch) {
@@ -140,7 +140,7 @@ public final class Worker implements AutoCloseable {
     @Override
     public void closed(Link link) {
       termsOfLeaders.remove(link);
-      List.copyOf(workflows.keySet()).forEach(this::end);
+      List.copyOf(workflows.keySet()).forEach(id -> end(id, link));
     }
 
     private HostedWorkflow begin(Messages.Launch launch, Link leader) {
@@ -152,14 +152,14 @@ public final class Worker implements AutoCloseable {
       return new HostedWorkflow(launch.channel(), launch.work(), host, storage, exchange, leader);
     }
 
-    private void end(long id) {
+    private void end(long id, Link leader) {
       HostedWorkflow workflow = workflows.remove(id);
       if (workflow != null) {
         workflow.stopAll();
         warmer.taskEnded();
         openWorkflows.decrementAndGet();
       }
-      exchange.drop(id);
+      exchange.drop(id, leader);
     }
   }
 }

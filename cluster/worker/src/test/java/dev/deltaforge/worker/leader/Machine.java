@@ -25,12 +25,14 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class Machine implements AutoCloseable {
   static final byte[] SECRET = {7, 3};
+  static final int TASK_BYTES = 300 << 10;
   private static final String HOST = "127.0.0.1";
 
   private final ServerSocket proxy = new ServerSocket(0, 50, InetAddress.getByName(HOST));
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final AtomicLong carried = new AtomicLong();
   private final Storage storage;
+  private TaskHost host;
   private Worker worker;
   private volatile LinkListener listener;
   private volatile boolean isFrozen;
@@ -66,6 +68,11 @@ final class Machine implements AutoCloseable {
     isFrozen = frozen;
   }
 
+  /** It then has no room for blocks beyond its memory. */
+  synchronized void loseScratchFolder() {
+    host.useScratch(Path.of(storage.location(), "lost"));
+  }
+
   /** Only the links that it has now still work. */
   void refuseNewLinks() {
     refuses = true;
@@ -78,12 +85,8 @@ final class Machine implements AutoCloseable {
   }
 
   private void start() {
-    worker =
-        new Worker(
-            TaskHost.of(storage, storage, 2, BlockCache.NONE),
-            storage,
-            SECRET,
-            (link, question) -> {});
+    host = TaskHost.within(2L * TASK_BYTES, storage, storage, 2, BlockCache.NONE);
+    worker = new Worker(host, storage, SECRET, (link, question) -> {});
     try {
       listener = new LinkListener(HOST, 0, SECRET, worker::newSession);
     } catch (IOException e) {

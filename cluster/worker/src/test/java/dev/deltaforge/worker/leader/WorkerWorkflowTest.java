@@ -13,6 +13,7 @@ import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.worker.task.Messages;
 import dev.deltaforge.zset.io.FileIO;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -217,6 +219,129 @@ class WorkerWorkflowTest {
   }
 
   @Test
+  void aPairThatFailsIsPassedOver() {
+    during =
+        (task, context) -> {
+          if (machineOf(context) < 2) {
+            throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "No route to the store");
+          }
+        };
+    try (Workflow workflow = open()) {
+      long sent = run(workflow, 0, 0);
+
+      run(workflow, 2, run(workflow, 1, sent));
+
+      assertThat(members.subList(0, 2)).noneMatch(it -> pool.to(it.address()).isSound());
+    }
+  }
+
+  @Test
+  void aTaskWhoseLinksBreakGivesUpAfterTwoWorkersAndBlamesNoRecord() {
+    Set<Integer> struck = ConcurrentHashMap.newKeySet();
+    during =
+        (task, context) -> {
+          struck.add(machineOf(context));
+          pool.to(members.get(machineOf(context)).address()).close();
+        };
+    try (Workflow workflow = open()) {
+      var maps = new Stage<>(0, "maps", List.of(), List.of(new Adder(0, 0, false)));
+
+      assertThatThrownBy(() -> workflow.run(maps)).hasMessageContaining("lost two workers");
+      assertThat(struck).hasSize(2);
+    }
+  }
+
+  @Test
+  void aFailedStageDoesNotWaitForAWorkerWhoseDiskHangs() {
+    CompletableFuture<Void> hangs = new CompletableFuture<>();
+    CompletableFuture<Void> disk = new CompletableFuture<>();
+    during =
+        (task, context) -> {
+          if (task.shard() == 0) {
+            hangs.complete(null);
+            disk.join();
+          }
+          hangs.join();
+          throw new DeltaForgeException(ErrorCode.USER_CODE, "The job threw.");
+        };
+    try (Workflow workflow = open()) {
+      assertThatThrownBy(() -> run(workflow, 0, 0)).hasMessage("The job threw.");
+      assertThat(pool.to(members.get(0).address()).isFree()).isFalse();
+    } finally {
+      disk.complete(null);
+    }
+  }
+
+  @Test
+  void blocksWithoutRoomFailTheirTask() {
+    during =
+        (task, context) -> {
+          if (task.stage() == 0 && task.shard() == 0) {
+            context.send(1, 2, new byte[Machine.TASK_BYTES]);
+          }
+        };
+    machines.subList(1, 4).forEach(Machine::loseScratchFolder);
+    try (Workflow workflow = open()) {
+      run(workflow, 1, run(workflow, 0, 0));
+
+      assertThat(((WorkerWorkflow) workflow).winners.values())
+          .filteredOn(it -> it.done().reached().containsKey(2))
+          .filteredOn(it -> it.maker().address().equals(members.get(0).address()))
+          .hasSizeGreaterThan(1);
+    }
+  }
+
+  private record Calls(boolean hasFailedCalls, boolean savesAnswers)
+      implements Serializable, Workflow.Caller {}
+
+  /** Its calls fail on some machines. */
+  private record Caller(int shard, Set<String> failsOn, boolean savesAnswers)
+      implements Task<Calls> {
+    @Override
+    public boolean hasExternalEffects() {
+      return true;
+    }
+
+    @Override
+    public Calls run(TaskContext context) {
+      return new Calls(failsOn.contains(((Storage) context.files()).location()), savesAnswers);
+    }
+  }
+
+  @Test
+  void callsThatFailGoToOtherWorkersUnlessAnswersWouldBeLost() {
+    try (Workflow workflow = open()) {
+      assertThat(callsFail(workflow, 0, /* machinesThatFail= */ 1, /* saves= */ true)).isTrue();
+      assertThat(callsFail(workflow, 1, /* machinesThatFail= */ 4, /* saves= */ false)).isTrue();
+      assertThat(workflow.counts().retried()).isEqualTo(2);
+      assertThat(members).allMatch(it -> pool.to(it.address()).standing().mayCall());
+
+      assertThat(callsFail(workflow, 2, /* machinesThatFail= */ 2, /* saves= */ false)).isFalse();
+      assertThat(members.subList(0, 2)).noneMatch(it -> pool.to(it.address()).standing().mayCall());
+    }
+  }
+
+  private boolean callsFail(Workflow workflow, int stage, int machinesThatFail, boolean saves) {
+    Set<String> failing = new HashSet<>();
+    machines
+        .subList(0, machinesThatFail)
+        .forEach(it -> failing.add(((Storage) it.files()).location()));
+    var calls = new Stage<>(stage, "calls", List.of(), List.of(new Caller(0, failing, saves)));
+    return workflow.run(calls).get(0).hasFailedCalls();
+  }
+
+  @Test
+  void aWorkerThatHasNeverAnsweredIsNotInReach() {
+    machines.get(0).refuseNewLinks();
+
+    assertThat(pool.reaches(members.get(0).address())).isFalse();
+  }
+
+  private int machineOf(TaskContext context) {
+    return machines.stream().map(Machine::files).toList().indexOf(context.files());
+  }
+
+  @Test
   void blocksThatDieWithAPairStartTheRunAgain() {
     try (Workflow workflow = open()) {
       long sent = run(workflow, 0, 0);
@@ -299,7 +424,11 @@ class WorkerWorkflowTest {
 
     try (Workflow workflow =
         new WorkerWorkflow(
-            pool.crewOf(outdated, () -> listed, shards, 8), WORK, shards, shards, pool.deaths())) {
+            pool.crewOf(outdated, () -> listed, shards, 8),
+            WORK,
+            shards,
+            shards,
+            failure -> failure)) {
       run(workflow, 1, run(workflow, 0, 0));
     } finally {
       members = null;
@@ -468,7 +597,7 @@ class WorkerWorkflowTest {
     awaitWorkers();
     Pairs pairs = new Pairs(members.stream().map(Member::address).toList());
     return new WorkerWorkflow(
-        pool.crewOf(pairs, () -> members, shards, 8), work, shards, shards, pool.deaths());
+        pool.crewOf(pairs, () -> members, shards, 8), work, shards, shards, failure -> failure);
   }
 
   /**

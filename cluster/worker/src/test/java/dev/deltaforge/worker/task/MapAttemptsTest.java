@@ -6,6 +6,7 @@ import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.worker.task.MapAttempts.Id;
 import dev.deltaforge.worker.task.MapAttempts.Instructions;
 import dev.deltaforge.worker.task.MapAttempts.Range;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +50,18 @@ class MapAttemptsTest {
     dieIn(2, new Range(5, 6, RECORD));
 
     assertThat(begin(3).culprit()).isNull();
+  }
+
+  @Test
+  void aBystanderNarrowsTheSearchTwiceAndNoMore() {
+    List<Boolean> narrowed = new ArrayList<>();
+    for (int attempt = 0; attempt < 4; attempt++) {
+      begin(attempt);
+      dieIn(attempt, attempt == 0 ? Range.NONE : new Range(attempt, attempt + 1, null));
+      narrowed.add(attempts.hasNarrowed(id(attempt).task()));
+    }
+
+    assertThat(narrowed).containsExactly(false, true, true, false);
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 
 /**
  * Gathers one task's values into batches, has a few threads call them, and writes the answers in
@@ -38,6 +39,7 @@ final class CallBatcher implements AutoCloseable {
   private final CostlyMap<?, ?> map;
   private final int mostUnderWay;
   private final SetWriter answers;
+  private final BooleanSupplier mayCall;
   private final ExecutorService pool;
   private final Deque<Call> underWay = new ArrayDeque<>();
   private final RowWriter row = new RowWriter();
@@ -52,8 +54,9 @@ final class CallBatcher implements AutoCloseable {
 
   private record Call(List<byte[]> keys, Future<List<byte[]>> answers) {}
 
-  CallBatcher(CostlyMap<?, ?> map, int threads, SetWriter answers) {
+  CallBatcher(CostlyMap<?, ?> map, int threads, SetWriter answers, BooleanSupplier mayCall) {
     this.map = map;
+    this.mayCall = mayCall;
 
     this.mostUnderWay = BATCHES_PER_THREAD * threads;
     this.answers = answers;
@@ -63,7 +66,7 @@ final class CallBatcher implements AutoCloseable {
   /** Queues a call for the group's current value, unless a call has failed. */
   void add(GroupCursor value) {
     if (caller == null) {
-      caller = new RetryingCaller<>(CostlyCopies.toCall(map));
+      caller = new RetryingCaller<>(CostlyCopies.toCall(map), mayCall);
     } else if (caller.failure() != null) {
       return;
     }

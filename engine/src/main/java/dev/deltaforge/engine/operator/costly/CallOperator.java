@@ -60,7 +60,8 @@ public record CallOperator<V, A>(String name, CostlyMap<V, A> map, String answer
     ZSetCursor unused = context.saved(AnswerSets.unused(answers));
     SetWriter usedAgain = context.changes(AnswerSets.unused(answers));
     int threads = Math.max(1, map.limits().concurrency() / context.shardInput().tasksAtOnce());
-    try (CallBatcher calls = new CallBatcher(map, threads, context.changes(answers))) {
+    try (CallBatcher calls =
+        new CallBatcher(map, threads, context.changes(answers), context::mayCall)) {
       context.forEachKey(
           values,
           () -> {

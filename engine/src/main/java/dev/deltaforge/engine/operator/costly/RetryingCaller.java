@@ -24,6 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,6 +46,7 @@ final class RetryingCaller<V, A> {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final CostlyMap<V, A> map;
+  private final BooleanSupplier mayCall;
   private final AtomicReference<DeltaForgeException> failure = new AtomicReference<>();
   private final CountDownLatch stopped = new CountDownLatch(1);
   private final TaskMonitor task = TaskMonitor.current();
@@ -53,8 +55,9 @@ final class RetryingCaller<V, A> {
   private volatile boolean hasGivenUp;
 
   /** Must be made on the task's thread. */
-  RetryingCaller(CostlyMap<V, A> map) {
+  RetryingCaller(CostlyMap<V, A> map, BooleanSupplier mayCall) {
     this.map = map;
+    this.mayCall = mayCall;
   }
 
   /** Returns the class loader of the function. */
@@ -73,6 +76,9 @@ final class RetryingCaller<V, A> {
   private List<byte[]> call(List<V> values) {
     long pauseMillis = FIRST_PAUSE_MILLIS;
     for (int attempt = 1; stopped.getCount() > 0; attempt++) {
+      while (stopped.getCount() > 0 && !mayCall.getAsBoolean()) {
+        pause(FIRST_PAUSE_MILLIS);
+      }
       try {
         return callOnce(values, attempt == map.limits().attempts());
       } catch (OutOfMemoryError e) {

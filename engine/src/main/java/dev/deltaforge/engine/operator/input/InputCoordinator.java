@@ -124,6 +124,11 @@ public final class InputCoordinator
   }
 
   @Override
+  public boolean skippedSample() {
+    return mapped.skippedSample;
+  }
+
+  @Override
   public ShardInput sampling(ShardInput real, int stride) {
     return real.mapConfigs(
         config -> config instanceof InputConfig own ? own.sampling(stride) : config);
@@ -157,6 +162,9 @@ public final class InputCoordinator
   private List<SampleRotation.Slice> slicesOf(Operator mapper, int shard) {
     if (rotation == null) {
       rotation = new SampleRotation(run.base(), inputNames, run.shards(), found);
+      inputNames.stream()
+          .filter(it -> pending.share().isEmpty() && !operationsOf(it).marks().isEmpty())
+          .forEach(rotation::checkOneOf);
     }
     return rotation.slicesOf(inputOf(mapper), shard);
   }

@@ -287,6 +287,7 @@ public record Mapper<T>(
             "The sampled check skips the record {} of '{}', which needs more heap or time than this run has.",
             fingerprint.keyText(),
             input());
+        result.skippedSample = true;
         return 0;
       }
       return monitor.tryOptional(record, () -> compare(fingerprint));

@@ -1,18 +1,24 @@
-package dev.deltaforge.spark.worker;
+package dev.deltaforge.worker.task;
 
+import dev.deltaforge.store.cache.DiskCache;
 import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.DiskProbe;
 import dev.deltaforge.store.io.ProgressDeadline;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends an executor whose scratch disk hangs. Its heartbeats would go on, and speculation does not
- * get past it if it has most of a stage's tasks, or a {@link CallLease}.
+ * Ends a worker's process if one of its scratch disks hangs. Its heartbeats would go on, and no
+ * second attempt gets past it if it has most of a stage's tasks, or one that calls a service.
  */
-final class DiskWatchdog implements AutoCloseable {
+public final class DiskWatchdog implements AutoCloseable {
+  /** The exit code of a process that it has ended. */
+  public static final int HUNG = 74;
+
   /** As long as Linux takes to call a task hung. */
   private static final Duration LIMIT = Duration.ofMinutes(2);
 
@@ -35,8 +41,17 @@ final class DiskWatchdog implements AutoCloseable {
             });
   }
 
-  static DiskWatchdog of(Path scratch) {
-    return new DiskWatchdog(() -> DiskProbe.awaitAnswerOf(scratch), LIMIT, () -> halt(scratch));
+  /** Watches the temporary folder and the cache, for a process that is no executor. */
+  public static DiskWatchdog ofThisProcess() {
+    Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
+    return of(
+        Stream.concat(Stream.of(temporary), DiskCache.fromEnvironment().chosenFolder().stream())
+            .toList());
+  }
+
+  public static DiskWatchdog of(List<Path> folders) {
+    return new DiskWatchdog(
+        () -> folders.forEach(DiskProbe::awaitAnswerOf), LIMIT, () -> halt(folders));
   }
 
   @Override
@@ -45,13 +60,13 @@ final class DiskWatchdog implements AutoCloseable {
   }
 
   /** The log may be on the same disk, and so may whatever an orderly exit deletes. */
-  private static void halt(Path scratch) {
+  private static void halt(List<Path> folders) {
     Daemons.start(
         "last-words",
         () ->
             LoggerFactory.getLogger(DiskWatchdog.class)
-                .error("The disk of {} hangs, so this executor ends.", scratch));
+                .error("A disk of {} hangs, so this process ends.", folders));
     LockSupport.parkNanos(TIME_TO_LOG.toNanos());
-    Runtime.getRuntime().halt(1);
+    Runtime.getRuntime().halt(HUNG);
   }
 }

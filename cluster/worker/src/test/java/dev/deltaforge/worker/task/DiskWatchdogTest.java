@@ -1,4 +1,4 @@
-package dev.deltaforge.spark.worker;
+package dev.deltaforge.worker.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
