@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
+import dev.deltaforge.errors.FilesGoneException;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.input.BasisRecords;
 import dev.deltaforge.engine.job.JobCode;
@@ -120,10 +121,7 @@ record LateChecks(Store store, Optional<CurrentJobs> jobs) {
       }
       return Optional.empty();
     } catch (DamagedFileException e) {
-      throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE,
-          "A staged file is gone or not whole. None of the batch was accepted. Upload it again.",
-          e);
+      throw new FilesGoneException(e);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
+import dev.deltaforge.errors.FilesGoneException;
 import static dev.deltaforge.engine.batch.PartLayout.HEADER;
 import static java.util.stream.Collectors.joining;
 
@@ -229,10 +230,7 @@ final class RevisitGuard implements Precondition {
       if (parts.stream().noneMatch(part -> part.index().file().equals(e.path()))) {
         throw e;
       }
-      throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE,
-          "A staged file is gone or not whole. None of the batch was accepted. Upload it again.",
-          e);
+      throw new FilesGoneException(e);
     } finally {
       TURNS.release();
       MEMORY_KIB.release(roundKib);

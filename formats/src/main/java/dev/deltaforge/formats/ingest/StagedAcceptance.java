@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
+import dev.deltaforge.errors.FilesGoneException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
@@ -107,8 +108,14 @@ record StagedAcceptance(Store store, Ingestions ingestions, Guards guards) {
       LateChecks checks,
       ErrorCode ifRefused) {
     noteLines(keys, files);
-    Batch batch = ingestion.batch(files, guards, file -> checks.run(file, ifRefused), ifRefused);
-    Accepted accepted = ingestion.accept(batch, ingestion.upload()::accept, ifRefused);
+    Accepted accepted;
+    try {
+      Batch batch =
+          ingestion.batch(files, guards, file -> checks.run(file, ifRefused), ifRefused);
+      accepted = ingestion.accept(batch, ingestion.upload()::accept, ifRefused);
+    } catch (FilesGoneException e) {
+      throw ifRefused == e.code() ? e : new SendAgainException(ifRefused, e.getMessage());
+    }
     ingestions.noteBatch();
     return ingestion.submitted(accepted, files);
   }

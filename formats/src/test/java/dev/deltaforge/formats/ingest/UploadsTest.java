@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
+import dev.deltaforge.errors.ErrorCode;
 import static dev.deltaforge.errors.ErrorCode.EXPIRED;
 import static dev.deltaforge.errors.ErrorCode.OVERLOADED;
 import static dev.deltaforge.errors.ErrorCode.UNAVAILABLE;
@@ -116,7 +117,7 @@ class UploadsTest extends SiteTest {
     byte[] whole = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOf(whole, Math.max(0, whole.length - lostBytes)));
 
-    assertRefused(() -> site.ingest.accept(batch, List.of(staged)), UNAVAILABLE, "Upload it again");
+    assertRefused(() -> site.ingest.accept(batch, List.of(staged)), ErrorCode.EXPIRED, "Send its files again");
 
     staged(batch, pages(0, 100, "text"));
     assertThat(site.publish()).hasSize(100);

@@ -70,6 +70,11 @@ public final class EngineWork implements LeaderWork {
   }
 
   @Override
+  public long seemsPublished() {
+    return published.get();
+  }
+
+  @Override
   public Watch watchBatches(Runnable listener) {
     return store.watchBatches(listener);
   }

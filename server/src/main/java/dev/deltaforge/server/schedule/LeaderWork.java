@@ -17,6 +17,9 @@ public interface LeaderWork extends AutoCloseable {
   /** Returns how many batches seem to be waiting. Cheap enough to ask many times a second. */
   long seemsPending();
 
+  /** Returns the input version from which {@link #seemsPending} counts. */
+  long seemsPublished();
+
   /** Calls {@code listener} when any process may have accepted a batch, while it is live. */
   Watch watchBatches(Runnable listener);
 

@@ -226,6 +226,7 @@ public final class Scheduler implements Leader {
     CompletableFuture<JsonNode> result =
         asked.isPresent() ? asked.get().getValue() : new CompletableFuture<>();
     long pendingBefore = 0;
+    long publishedBefore = work.seemsPublished();
     try {
       noticeApproval();
       if (asked.isEmpty() && !trigger.isDue(Instant.now(), work::seemsPending)) {
@@ -245,10 +246,12 @@ public final class Scheduler implements Leader {
         note(new Failure(Instant.now(), failure.code(), failure.getMessage(), 1, List.of()));
       } else {
         fail(failure);
+        // The run may have published some versions before it failed.
+        long tried = pendingBefore - (work.seemsPublished() - publishedBefore);
         if (failure.code() == ErrorCode.CHECK_FAILED) {
-          trigger.held(Instant.now(), pendingBefore);
+          trigger.held(Instant.now(), Math.max(0, tried));
         } else if (isCostlyToRepeat(failure)) {
-          trigger.postpone(Instant.now(), pendingBefore);
+          trigger.postpone(Instant.now(), Math.max(0, tried));
         }
       }
       result.completeExceptionally(failure);

@@ -121,6 +121,25 @@ class SchedulerTest {
     }
   }
 
+  @Test
+  void aBatchThatComesDuringARunThatPublishesOneAndIsThenHeldStartsAnother() throws Exception {
+    var secondRun = new CompletableFuture<Void>();
+    cluster.accepted = 2;
+    cluster.duringRun =
+        () -> {
+          cluster.duringRun = () -> secondRun.complete(null);
+          cluster.published = 1;
+          cluster.accepted = 3;
+          throw new DeltaForgeException(ErrorCode.CHECK_FAILED, "held");
+        };
+
+    try (Scheduler unused =
+        new Scheduler(
+            cluster, Schedule.NOW, new SingleServerElection(), new Signal(), new CompletableFuture<>())) {
+      secondRun.get();
+    }
+  }
+
   private Scheduler lead() {
     return new Scheduler(
         cluster, Schedule.OFF, new SingleServerElection(), new Signal(), new CompletableFuture<>());
@@ -138,6 +157,9 @@ class SchedulerTest {
   private static final class Cluster implements LeaderWork {
     final CompletableFuture<Void> cleaned = new CompletableFuture<>();
     final BlockingQueue<Byte> seen = new LinkedBlockingQueue<>();
+    volatile long accepted;
+    volatile long published;
+    volatile Runnable duringRun = () -> {};
     volatile Store store;
     volatile Exception trouble;
 
@@ -149,8 +171,12 @@ class SchedulerTest {
 
     @Override
     public long seemsPending() {
+      return accepted - published;
+    }
 
-      return 0;
+    @Override
+    public long seemsPublished() {
+      return published;
     }
 
     @Override
@@ -176,6 +202,7 @@ class SchedulerTest {
 
     @Override
     public JsonNode execute(LeaderRequest request, Progress progress) {
+      duringRun.run();
       throwUndeclared(trouble);
       return TextNode.valueOf("done");
     }

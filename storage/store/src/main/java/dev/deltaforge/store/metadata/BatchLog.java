@@ -1,5 +1,7 @@
 package dev.deltaforge.store.metadata;
 
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.errors.FilesGoneException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
@@ -120,7 +122,7 @@ public final class BatchLog implements AutoCloseable {
           new CheckedPlace(precondition, adopted.isEmpty() ? () -> true : nothingMoreIsArchived());
       if (!isWholeIn(adopted, batch) || new SpentUploads(storage).anyAmong(adopted)) {
         // A repeat's files may be gone because its batch has been published.
-        return receipt(batch.id()).orElseThrow(() -> BatchProposal.refusal(batch));
+        return receipt(batch.id()).orElseThrow(() -> new FilesGoneException(null));
       }
       Optional<Receipt> receipt = offer(new BatchProposal(batch, upload, adopted, place, attempt));
       if (receipt.isEmpty() && batch.source() != null && !head().isContinuedBy(List.of(), batch)) {
@@ -134,7 +136,12 @@ public final class BatchLog implements AutoCloseable {
             "Clean-up has overtaken batch '%s'. None of it was accepted. Send it again."
                 .formatted(batch.id()));
       } else if (receipt.isPresent() || !place.wasRefused) {
-        return receipt.orElseThrow(() -> BatchProposal.refusal(batch));
+        // If only this request's own upload is too old, a repeat gets a new one.
+        return receipt.orElseThrow(
+            () ->
+                Folders.numberIn(upload) < lowestUploadNumber()
+                    ? BatchProposal.refusal(batch)
+                    : new FilesGoneException(null));
       }
       try {
         precondition.check();

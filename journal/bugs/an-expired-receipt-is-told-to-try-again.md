@@ -1,0 +1,13 @@
+# An expired receipt was told to try again for ever
+
+**Found by** an independent trial of the core.
+
+**How it showed.** A receipt of over a day, or one that another batch had used, got 503 and never the documented 410.
+
+**Cause.** Files that were gone always gave the code that suits a request which carries its lines.
+
+**Fix.** They have an exception of their own, which becomes 410 for a request of receipts. Its words are those at which our clients stage their files again. If only the request's own upload is too old, it still gets 503, since a repeat will pass.
+
+**Test.** `UploadsTest.stagedFileThatACopyOfTheStoreCutShortIsNotAccepted`, which expected 503.
+
+**Cost.** None.
