@@ -8,6 +8,8 @@
 
 **Fix.** The server waits for only 32 KiB, and adds what has arrived by then. The worker drops a piece once it is read.
 
+That alone did not help. Uploads that waited for their turn had two large pieces each on their way to the worker, whose heap still filled. So large pieces now have a budget there, of a 32nd of the heap, and all other uploads ask for 32 KiB at a time.
+
 **Test.** `qa/defects/memory/many-slow-uploads-fill-a-lone-servers-heap.py`.
 
-**Cost.** None.
+**Cost.** While slow uploads hold that budget, a fast one goes in small pieces.

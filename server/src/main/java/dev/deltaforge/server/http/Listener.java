@@ -192,8 +192,6 @@ public final class Listener implements AutoCloseable {
   private ServerConnector connector(Server server, HttpConfiguration http) {
     // A path is only ever split into names, and never names a file, so an id may hold a slash.
     http.setUriCompliance(UriCompliance.LEGACY);
-    // This cache would take 100 KB for each connection.
-    http.setHeaderCacheSize(0);
     var plain = new LongHeaderLimiter(http);
     ServerConnector connector;
     if (address.tls().isPresent()) {

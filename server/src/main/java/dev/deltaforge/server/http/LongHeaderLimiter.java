@@ -139,6 +139,8 @@ final class LongHeaderLimiter extends HttpConnectionFactory {
     Parser(RequestHandler handler, HttpCompliance compliance, EndPoint peer) {
       super(handler, LONGEST_HEADER_BYTES, compliance);
       this.peer = peer;
+      // This cache would take 100 KB for each connection.
+      setHeaderCacheSize(0);
     }
 
     @Override

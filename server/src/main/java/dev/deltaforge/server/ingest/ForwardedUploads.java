@@ -36,10 +36,7 @@ import java.util.function.Supplier;
  * the worker's calls of the acceptor. {@link UploadService} is the other end.
  */
 record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements Uploads {
-  private static final int LEAST_BYTES = 32 << 10;
-
-  /** Each piece wakes six threads, which costs as much as copying 100 KB. */
-  private static final int MOST_BYTES = 512 << 10;
+  static final int LEAST_BYTES = 32 << 10;
 
   private static final String AGAIN = " Send the batch again, under the same id.";
 
@@ -138,21 +135,21 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
 
     private void answer(Link.Question question) {
       Call call = (Call) question.asked();
-      question.answer(() -> call.verb() == Verb.READ ? read() : WIRE.write(make(call)));
+      question.answer(() -> call.verb() == Verb.READ ? read(WIRE.read(call.argument(), Integer.class)) : WIRE.write(make(call)));
     }
 
     /** Returns no bytes at the end. It waits for the client only with the least piece in hand. */
-    private byte[] read() throws IOException {
+    private byte[] read(int most) throws IOException {
       byte[] least = body.readNBytes(LEAST_BYTES);
-      if (least.length < LEAST_BYTES || body.available() == 0) {
+      if (least.length < LEAST_BYTES || most == LEAST_BYTES || body.available() == 0) {
         return least;
       }
-      byte[] bytes = Arrays.copyOf(least, MOST_BYTES);
+      byte[] bytes = Arrays.copyOf(least, most);
       int size = LEAST_BYTES;
-      for (int ready; size < MOST_BYTES && (ready = body.available()) > 0; ) {
-        size += body.readNBytes(bytes, size, Math.min(ready, MOST_BYTES - size));
+      for (int ready; size < most && (ready = body.available()) > 0; ) {
+        size += body.readNBytes(bytes, size, Math.min(ready, most - size));
       }
-      return size == MOST_BYTES ? bytes : Arrays.copyOf(bytes, size);
+      return size == most ? bytes : Arrays.copyOf(bytes, size);
     }
 
     private Object make(Call call) {

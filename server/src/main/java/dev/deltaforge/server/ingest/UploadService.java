@@ -1,5 +1,6 @@
 package dev.deltaforge.server.ingest;
 
+import java.util.concurrent.Semaphore;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import dev.deltaforge.errors.DeltaForgeException;
@@ -36,6 +37,13 @@ import java.util.function.Supplier;
 public final class UploadService implements BiConsumer<Link, Link.Question> {
   private static final int MOST_PIECES_AHEAD = 2;
 
+  /** Each piece wakes six threads, which costs as much as copying 100 KB. */
+  private static final int LARGE_PIECE_BYTES = 512 << 10;
+
+  /** An upload that finds none of these free asks for the least piece. */
+  private static final Semaphore LARGE_PIECES =
+      new Semaphore((int) (Runtime.getRuntime().maxMemory() / 32 / LARGE_PIECE_BYTES));
+
   private final Supplier<Ingest> newIngest;
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemons.named("upload"));
   private Ingest ingest;
@@ -61,15 +69,11 @@ public final class UploadService implements BiConsumer<Link, Link.Question> {
     var server = new Forwarder(link, start.channel());
     var reader = new UploadReader(ingest(), server);
     Submission batch = upload.batch().submissions().get(0);
-    return upload.isStaged()
-        ? reader.stage(
-            batch,
-            upload.files().get(0).name(),
-            upload.files().get(0).compression(),
-            server.new Body(),
-            server,
-            upload.isResendable())
-        : reader.submit(batch, upload.files(), server.new Body(), server);
+    try (Forwarder.Body body = server.new Body()) {
+      return upload.isStaged()
+          ? reader.stage(batch, upload.files().get(0).name(), upload.files().get(0).compression(), body, server, upload.isResendable())
+          : reader.submit(batch, upload.files(), body, server);
+    }
   }
 
   private synchronized Ingest ingest() {
@@ -133,33 +137,59 @@ public final class UploadService implements BiConsumer<Link, Link.Question> {
       }
     }
 
-    /** Once it is read, it asks for pieces ahead of its reader, and for more as it goes on. */
+    /** It asks for pieces ahead of its reader, and for large ones once it is under way. */
     final class Body extends BulkStream {
+      private final Queue<Asked> asked = new ArrayDeque<>();
       private ByteBuffer piece = ByteBuffer.allocate(0);
-      private final Queue<CompletableFuture<Object>> asked = new ArrayDeque<>();
-      private int ahead;
+      private int largePieces;
+      private boolean isLarge;
+      private long received;
       private boolean hasEnded;
+
+      private record Asked(CompletableFuture<Object> bytes, boolean isLarge) {}
 
       @Override
       protected int readSome(byte[] into, int offset, int length) throws IOException {
         if (!piece.hasRemaining() && !hasEnded) {
-          // A slow client must not keep the last piece in the heap.
-          piece = ByteBuffer.allocate(0);
-          ahead = Math.min(ahead + 1, MOST_PIECES_AHEAD);
-          while (asked.size() < ahead) {
-            asked.add(ask(Verb.READ, null));
-          }
-          try {
-            piece = ByteBuffer.wrap((byte[]) asked.remove().join());
-          } catch (CompletionException e) {
-            throw new IOException(e.getCause().getMessage(), e.getCause());
-          }
-          hasEnded = !piece.hasRemaining();
+          takeNextPiece();
         }
-
         int count = Math.min(length, piece.remaining());
         piece.get(into, offset, count);
         return hasEnded ? -1 : count;
+      }
+
+      private void takeNextPiece() throws IOException {
+        // A slow client must not keep the last piece in the heap.
+        piece = ByteBuffer.allocate(0);
+        release(isLarge ? 1 : 0);
+        while (asked.size() < (received == 0 ? 1 : MOST_PIECES_AHEAD)) {
+          boolean large = received > ForwardedUploads.LEAST_BYTES && LARGE_PIECES.tryAcquire();
+          largePieces += large ? 1 : 0;
+          int most = large ? LARGE_PIECE_BYTES : ForwardedUploads.LEAST_BYTES;
+          asked.add(new Asked(ask(Verb.READ, most), large));
+        }
+        Asked next = asked.remove();
+        isLarge = next.isLarge();
+        try {
+          piece = ByteBuffer.wrap((byte[]) next.bytes().join());
+        } catch (CompletionException e) {
+          throw new IOException(e.getCause().getMessage(), e.getCause());
+        }
+        received += piece.remaining();
+        hasEnded = !piece.hasRemaining();
+      }
+
+      private void release(int pieces) {
+        largePieces -= pieces;
+        LARGE_PIECES.release(pieces);
+      }
+
+      @Override
+      public void close() {
+        release(largePieces);
+        isLarge = false;
+        asked.clear();
+        hasEnded = true;
       }
     }
   }
