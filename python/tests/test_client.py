@@ -4,6 +4,7 @@ import decimal
 import gzip
 import json
 import os
+import resource
 import signal
 import subprocess
 import tempfile
@@ -89,13 +90,29 @@ class ClientTest(unittest.TestCase):
         file.write_text("id,text\na,cut")
         upload = client._upload
 
-        def grow_first(request: Request) -> object:
-            file.write_text("id,text\na,cut short")
+        def change_first(request: Request) -> object:
+            file.write_text(text)
             return upload(request)
 
-        with unittest.mock.patch.object(client, "_upload", grow_first):
-            self.assertRaisesRegex(DeltaForgeError, "changed while", client.submit, file)
+        with unittest.mock.patch.object(client, "_upload", change_first):
+            for text in ("id,text\na,cut short", ""):
+                self.assertRaisesRegex(DeltaForgeError, "changed while", client.submit, file)
+        file.write_text("id,text\na,whole")
         self.assertEqual(client.submit(file)["input_version"], 1)
+
+    def test_a_batch_may_have_more_files_than_can_be_open(self) -> None:
+        client = self.connect("off")
+        files = [self.folder / f"{n}.csv" for n in range(80)]
+        for n, file in enumerate(files):
+            file.write_text(f"id,text\n{n},word")
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self.addCleanup(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (64, limits[1]))
+
+        client.submit_files(files)
+
+        client.run()
+        self.assertEqual(client.get("words", "word").rows, [{"word": "word", "count": 80}])
 
     @unittest.skipUnless(os.path.exists("/proc/self/fd"), "only Linux shows writers")
     def test_a_file_is_not_sent_until_its_writer_closes_it(self) -> None:
@@ -103,6 +120,8 @@ class ClientTest(unittest.TestCase):
         with open(self.folder / "a.csv", "w") as writer:
             print("id,text\na,cut", file=writer, flush=True)
             self.assertRaisesRegex(DeltaForgeError, "still open", client.submit, writer.name)
+            os.link(writer.name, self.folder / "b.csv")
+            self.assertRaisesRegex(DeltaForgeError, "still open", client.submit, self.folder / "b.csv")
         with unittest.mock.patch("glob.iglob", side_effect=AssertionError("a closed file needs no search")):
             self.assertEqual(client.submit(writer.name)["input_version"], 1)
 

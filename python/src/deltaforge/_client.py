@@ -17,7 +17,7 @@ import urllib.parse
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import IO, Any, NamedTuple, Union
+from typing import IO, Any, NamedTuple, Union, cast
 
 from ._files import UnchangingFile, check_no_table_log_above
 from ._lines import Place, Row, has_float_at, line_of, parse, text_of
@@ -287,11 +287,11 @@ class Client:
             if isinstance(content, (str, os.PathLike)):
                 if not ignore_table_log:
                     check_no_table_log_above(content)
-                with UnchangingFile(content) as file:
-                    file.check_closed()
-                    if not file.seekable():
+                with io.FileIO(content) as file:
+                    body = cast(IO[bytes], UnchangingFile(file)) if file.seekable() else copy
+                    if body is copy:
                         shutil.copyfileobj(file, copy)
-                    yield file if file.seekable() else copy, _name_of(content)
+                yield body, _name_of(content)
             else:
                 for record in content:
                     copy.write(line_of(record, is_float))

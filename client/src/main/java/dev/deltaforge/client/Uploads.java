@@ -71,8 +71,7 @@ record Uploads(Failover servers) {
 
   Submitted submit(JointBatch batch, Map<String, List<Path>> files) {
     if (batch.shares().size() != 1) {
-      VisibleWriters.refuseAmong(files.values().stream().flatMap(List::stream).toList());
-      return stageAndAccept(batch.id(), batch.noise(), files, request(batch, ""));
+      return stageAndAccept(batch.id(), batch.noise(), asTheyAreNow(files), request(batch, ""));
     }
     JointBatch.Share only = batch.shares().get(0);
     return submit(
@@ -80,32 +79,36 @@ record Uploads(Failover servers) {
         files.get(only.input()));
   }
 
-  Submitted submit(NewBatch batch, List<Path> files) {
-    VisibleWriters.refuseAmong(files);
+  Submitted submit(NewBatch batch, List<Path> paths) {
+    List<Whole> files = asTheyAreNow(Map.of(batch.input(), paths));
     if (files.size() == 1) {
       return servers.ask(withFile(request("PUT", batch), files.get(0)), Submitted.class);
     }
     return submitTogether(batch, files)
-        .orElseGet(
-            () ->
-                stageAndAccept(
-                    batch.id(),
-                    batch.noise(),
-                    Map.of(batch.input(), files),
-                    request("POST", batch)));
+        .orElseGet(() -> stageAndAccept(batch.id(), batch.noise(), files, request("POST", batch)));
+  }
+
+  /** A file that had no writer, and whose body fails if the file has changed since. */
+  private record Whole(String input, String name, BodyPublisher body) {}
+
+  /** One look serves all tries, however late a file's turn comes. */
+  private static List<Whole> asTheyAreNow(Map<String, List<Path>> byInput) {
+    List<Whole> files = new ArrayList<>();
+    byInput.forEach(
+        (input, paths) -> paths.forEach(it -> files.add(new Whole(input, nameOf(it), bodyOf(it)))));
+    VisibleWriters.refuseAmong(byInput.values().stream().flatMap(List::stream).toList());
+    return files;
   }
 
   /** Returns nothing if the files must be staged instead. */
-  private Optional<Submitted> submitTogether(NewBatch batch, List<Path> files) {
+  private Optional<Submitted> submitTogether(NewBatch batch, List<Whole> files) {
     if (files.isEmpty() || files.size() > MOST_FILES_TOGETHER) {
       return Optional.empty();
     }
     Request request = request("PUT", batch, "/files");
-    List<BodyPublisher> bodies = files.stream().map(Uploads::bodyOf).toList();
-    for (int i = 0; i < files.size(); i++) {
-      request.with("name", nameOf(files.get(i))).with("bytes", bodies.get(i).contentLength());
-    }
-    BodyPublisher body = BodyPublishers.concat(bodies.toArray(BodyPublisher[]::new));
+    files.forEach(it -> request.with("name", it.name).with("bytes", it.body.contentLength()));
+    BodyPublisher body =
+        BodyPublishers.concat(files.stream().map(Whole::body).toArray(BodyPublisher[]::new));
     if (body.contentLength() > MOST_BYTES_TOGETHER
         || request.targetLength() > LONGEST_TARGET
         || (body.contentLength() > MOST_BYTES_FOR_ONE_PROCESS && servers.hasIngestProcesses())) {
@@ -115,10 +118,10 @@ record Uploads(Failover servers) {
   }
 
   private Submitted stageAndAccept(
-      String id, Noise noise, Map<String, List<Path>> byInput, Request accept) {
+      String id, Noise noise, List<Whole> files, Request accept) {
     for (int tries = 1; ; tries++) {
       // A later try has every body written, so that no clean-up can overtake it.
-      List<String> receipts = stageAll(id, noise, byInput, tries == 1);
+      List<String> receipts = stageAll(id, noise, files, tries == 1);
       try {
         return accept(accept, receipts);
       } catch (ErrorResponseException e) {
@@ -129,30 +132,25 @@ record Uploads(Failover servers) {
     }
   }
 
-  private List<String> stageAll(
-      String id, Noise noise, Map<String, List<Path>> byInput, boolean isResendable) {
+  private List<String> stageAll(String id, Noise noise, List<Whole> files, boolean isResendable) {
     List<Supplier<String>> uploads = new ArrayList<>();
-    byInput.forEach(
-        (input, files) -> {
-          for (Path file : files) {
-            int offset = uploads.size();
-            uploads.add(() -> stage(input, id, noise, file, offset, isResendable));
-          }
-        });
+    for (Whole file : files) {
+      int offset = uploads.size();
+      uploads.add(() -> stage(id, noise, file, offset, isResendable));
+    }
     return Parallel.call(AT_ONCE, uploads);
   }
 
   /** The batch's id may be null. */
-  String stage(String input, String batch, Path file) {
-    VisibleWriters.refuseAmong(List.of(file));
-    return stage(input, batch, Noise.IGNORED, file, 0, /* isResendable= */ false);
+  String stage(String input, String batch, Path path) {
+    Whole file = asTheyAreNow(Map.of(input, List.of(path))).get(0);
+    return stage(batch, Noise.IGNORED, file, 0, /* isResendable= */ false);
   }
 
-  private String stage(
-      String input, String batch, Noise noise, Path file, int offset, boolean isResendable) {
+  private String stage(String batch, Noise noise, Whole file, int offset, boolean isResendable) {
     Request request =
         withFile(
-            with(noise, new Request("POST", "/v1/inputs/%s/files", input))
+            with(noise, new Request("POST", "/v1/inputs/%s/files", file.input))
                 .withHeader("DeltaForge-Batch", batch)
                 .withHeader(Headers.RESENDABLE, isResendable),
             file);
@@ -166,8 +164,8 @@ record Uploads(Failover servers) {
     return servers.ask(request.sending(BodyPublishers.ofString(body)), Submitted.class);
   }
 
-  private static Request withFile(Request request, Path file) {
-    return request.with("name", nameOf(file)).uploading(bodyOf(file));
+  private static Request withFile(Request request, Whole file) {
+    return request.with("name", file.name).uploading(file.body);
   }
 
   private static BodyPublisher bodyOf(Path file) {

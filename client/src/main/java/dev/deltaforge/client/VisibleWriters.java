@@ -1,5 +1,7 @@
 package dev.deltaforge.client;
 
+import java.util.Optional;
+import java.util.HashSet;
 import dev.deltaforge.protocol.FileState;
 import dev.deltaforge.protocol.ReadLeases;
 import java.io.File;
@@ -15,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Refuses files that have a writer. A read lease clears most. For the others, the client searches
+ * Refuses files that have a writer. A read lease decides for most. For the others, the client searches
  * Linux's {@code /proc} by names alone, so that another program's hung mount cannot block it.
  */
 final class VisibleWriters {
@@ -27,30 +29,34 @@ final class VisibleWriters {
 
   static void refuseAmong(List<Path> files, File proc) {
     List<FileState> states = FileState.ofAllButPipes(files);
-    ReadLeases leases = new ReadLeases();
-    Set<Path> names =
-        states.stream()
-            .map(FileState::file)
-            .filter(file -> mayHaveWriter(file, leases))
-            .collect(Collectors.toSet());
-    if (names.isEmpty()) {
-      return;
-    }
-    FileState.checkClosed(
-        states,
-        () ->
-            entriesOf(proc)
-                .filter(process -> Character.isDigit(process.getName().charAt(0)))
-                .flatMap(process -> entriesOf(new File(process, "fd")))
-                .flatMap(descriptor -> writtenBy(descriptor.toPath(), names))
-                .findAny());
+    FileState.checkClosed(states, () -> withWriter(states, proc));
   }
 
-  private static boolean mayHaveWriter(Path file, ReadLeases leases) {
+  private static Optional<Path> withWriter(List<FileState> states, File proc) {
+    ReadLeases leases = new ReadLeases();
+    Set<Path> names = new HashSet<>();
+    for (FileState state : states) {
+      ReadLeases.Writer writer = writerOf(state.file(), leases);
+      if (writer == ReadLeases.Writer.SOME) {
+        return Optional.of(state.file());
+      } else if (writer == ReadLeases.Writer.UNKNOWN) {
+        names.add(state.file());
+      }
+    }
+    return names.isEmpty()
+        ? Optional.empty()
+        : entriesOf(proc)
+            .filter(process -> Character.isDigit(process.getName().charAt(0)))
+            .flatMap(process -> entriesOf(new File(process, "fd")))
+            .flatMap(descriptor -> writtenBy(descriptor.toPath(), names))
+            .findAny();
+  }
+
+  private static ReadLeases.Writer writerOf(Path file, ReadLeases leases) {
     try {
-      return leases.writerOf(file) != ReadLeases.Writer.NONE;
-    } catch (IOException unknown) {
-      return true;
+      return leases.writerOf(file);
+    } catch (IOException e) {
+      return ReadLeases.Writer.UNKNOWN;
     }
   }
 

@@ -40,4 +40,17 @@ class VisibleWritersTest {
           .hasMessageContaining("still open for writing");
     }
   }
+
+  @Test
+  void aWriterInAnotherContainerIsKnownByTheLease(@TempDir Path folder) throws IOException {
+    Path file = Files.createFile(folder.resolve("a.jsonl"));
+    assumeTrue(new ReadLeases().writerOf(file) == ReadLeases.Writer.NONE, "It needs leases.");
+    File noProcesses = Files.createDirectory(folder.resolve("proc")).toFile();
+
+    try (OutputStream out = Files.newOutputStream(file)) {
+      out.write('{');
+      assertThatThrownBy(() -> VisibleWriters.refuseAmong(List.of(file), noProcesses))
+          .hasMessageContaining("still open for writing");
+    }
+  }
 }
