@@ -288,7 +288,7 @@ class Client:
                 if not ignore_table_log:
                     check_no_table_log_above(content)
                 with io.FileIO(content) as file:
-                    body = cast(IO[bytes], UnchangingFile(file)) if file.seekable() else copy
+                    body = cast(IO[bytes], UnchangingFile(file, os.fspath(content))) if file.seekable() else copy
                     if body is copy:
                         shutil.copyfileobj(file, copy)
                 yield body, _name_of(content)

@@ -44,16 +44,16 @@ class UnchangingFile(io.RawIOBase):
     """A file as it was when it had no writer. It gives no bytes once it has changed, so that a server never takes
     a part for the whole. It is open only during a read, since a batch may have any number of files."""
 
-    def __init__(self, file: io.FileIO) -> None:
-        self._path = os.path.abspath(file.name)
+    def __init__(self, file: io.FileIO, path: str) -> None:
+        self._path = os.path.abspath(path)
         self._first = _state_of(file)
         self._position = 0
-        if _has_writer(file):
+        if _has_writer(file, path):
             time.sleep(GRACE_SECONDS)
-            if _has_writer(file):
+            if _has_writer(file, path):
                 raise DeltaForgeError(
                     "BAD_USAGE",
-                    f"{file.name} is still open for writing. None of the batch was accepted. "
+                    f"{path} is still open for writing. None of the batch was accepted. "
                     "Submit it once its producer has closed it.")
 
     def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
@@ -80,12 +80,12 @@ def _state_of(file: io.FileIO) -> tuple[int, int, int]:
     return status.st_size, status.st_mtime_ns, status.st_ino
 
 
-def _has_writer(file: io.FileIO) -> bool:
+def _has_writer(file: io.FileIO, path: str) -> bool:
     """Linux grants a read lease only on a file without writers. Where a refusal proves nothing, /proc is searched."""
     if sys.platform != "linux":
         return False
     import fcntl
-    name = os.path.realpath(file.name)
+    name = os.path.realpath(path)
     try:
         # A writer that came during the lease would otherwise end this process by SIGIO.
         fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)

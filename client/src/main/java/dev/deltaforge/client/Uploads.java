@@ -117,8 +117,7 @@ record Uploads(Failover servers) {
     return servers.askIfTaken(request.uploading(body), Submitted.class);
   }
 
-  private Submitted stageAndAccept(
-      String id, Noise noise, List<Whole> files, Request accept) {
+  private Submitted stageAndAccept(String id, Noise noise, List<Whole> files, Request accept) {
     for (int tries = 1; ; tries++) {
       // A later try has every body written, so that no clean-up can overtake it.
       List<String> receipts = stageAll(id, noise, files, tries == 1);

@@ -1,7 +1,5 @@
 package dev.deltaforge.client;
 
-import java.util.Optional;
-import java.util.HashSet;
 import dev.deltaforge.protocol.FileState;
 import dev.deltaforge.protocol.ReadLeases;
 import java.io.File;
@@ -10,15 +8,17 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Refuses files that have a writer. A read lease decides for most. For the others, the client searches
- * Linux's {@code /proc} by names alone, so that another program's hung mount cannot block it.
+ * Refuses files that have a writer. A read lease decides for most. For the others, the client
+ * searches Linux's {@code /proc} by names alone, so that another program's hung mount cannot block
+ * it.
  */
 final class VisibleWriters {
   private VisibleWriters() {}

@@ -126,14 +126,16 @@ public final class CostlyMap<V, A> {
         new Origin(Thread.currentThread().getContextClassLoader(), List.of(value, answer)));
   }
 
-  /** Allows so many calls at once, over all machines, of which a build takes half. The default is 4. */
+  /**
+   * Allows so many calls at once, over all machines, of which a build takes half. The default is 4.
+   */
   public CostlyMap<V, A> concurrency(int calls) {
     return with(version, new Limits(limits.batchSize, calls, limits.attempts));
   }
 
   /**
-   * Makes a call that throws so many times on one worker. The default is 4. The first
-   * pause is about a quarter of a second, and each is twice as long, up to half a minute.
+   * Makes a call that throws so many times on one worker. The default is 4. The first pause is
+   * about a quarter of a second, and each is twice as long, up to half a minute.
    */
   public CostlyMap<V, A> attempts(int times) {
     return with(version, new Limits(limits.batchSize, limits.concurrency, times));

@@ -1,14 +1,13 @@
 package dev.deltaforge.formats.ingest;
 
-import dev.deltaforge.errors.FilesGoneException;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.input.BasisRecords;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.watch.CallTimer;
 import dev.deltaforge.errors.DamagedFileException;
-import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.FilesGoneException;
 import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.json.InputChecks;

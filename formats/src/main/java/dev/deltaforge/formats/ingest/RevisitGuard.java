@@ -1,6 +1,5 @@
 package dev.deltaforge.formats.ingest;
 
-import dev.deltaforge.errors.FilesGoneException;
 import static dev.deltaforge.engine.batch.PartLayout.HEADER;
 import static java.util.stream.Collectors.joining;
 
@@ -10,6 +9,7 @@ import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.FilesGoneException;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.protocol.Submitted.Refetch;
 import dev.deltaforge.store.PendingReader;

@@ -1,8 +1,8 @@
 package dev.deltaforge.formats.ingest;
 
-import dev.deltaforge.errors.FilesGoneException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.FilesGoneException;
 import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.FileKeys.FileKey;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
@@ -110,8 +110,7 @@ record StagedAcceptance(Store store, Ingestions ingestions, Guards guards) {
     noteLines(keys, files);
     Accepted accepted;
     try {
-      Batch batch =
-          ingestion.batch(files, guards, file -> checks.run(file, ifRefused), ifRefused);
+      Batch batch = ingestion.batch(files, guards, file -> checks.run(file, ifRefused), ifRefused);
       accepted = ingestion.accept(batch, ingestion.upload()::accept, ifRefused);
     } catch (FilesGoneException e) {
       throw ifRefused == e.code() ? e : new SendAgainException(ifRefused, e.getMessage());

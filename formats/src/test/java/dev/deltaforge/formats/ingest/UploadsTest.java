@@ -1,6 +1,5 @@
 package dev.deltaforge.formats.ingest;
 
-import dev.deltaforge.errors.ErrorCode;
 import static dev.deltaforge.errors.ErrorCode.EXPIRED;
 import static dev.deltaforge.errors.ErrorCode.OVERLOADED;
 import static dev.deltaforge.errors.ErrorCode.UNAVAILABLE;
@@ -17,6 +16,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.luben.zstd.Zstd;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadAdmission;
@@ -117,7 +117,10 @@ class UploadsTest extends SiteTest {
     byte[] whole = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOf(whole, Math.max(0, whole.length - lostBytes)));
 
-    assertRefused(() -> site.ingest.accept(batch, List.of(staged)), ErrorCode.EXPIRED, "Send its files again");
+    assertRefused(
+        () -> site.ingest.accept(batch, List.of(staged)),
+        ErrorCode.EXPIRED,
+        "Send its files again");
 
     staged(batch, pages(0, 100, "text"));
     assertThat(site.publish()).hasSize(100);

@@ -227,7 +227,8 @@ class RetirementEveryStepIT {
     try {
       return !site.ingest.accept(Submission.fresh(), List.of(staged)).duplicate();
     } catch (DeltaForgeException e) {
-      if (!e.getMessage().contains("retired") && !e.getMessage().contains("given up as abandoned")) {
+      if (!e.getMessage().contains("retired")
+          && !e.getMessage().contains("given up as abandoned")) {
         throw e;
       }
       return false;

@@ -135,7 +135,11 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
 
     private void answer(Link.Question question) {
       Call call = (Call) question.asked();
-      question.answer(() -> call.verb() == Verb.READ ? read(WIRE.read(call.argument(), Integer.class)) : WIRE.write(make(call)));
+      question.answer(
+          () ->
+              call.verb() == Verb.READ
+                  ? read(WIRE.read(call.argument(), Integer.class))
+                  : WIRE.write(make(call)));
     }
 
     /** Returns no bytes at the end. It waits for the client only with the least piece in hand. */

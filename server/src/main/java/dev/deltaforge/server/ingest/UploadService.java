@@ -1,6 +1,5 @@
 package dev.deltaforge.server.ingest;
 
-import java.util.concurrent.Semaphore;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import dev.deltaforge.errors.DeltaForgeException;
@@ -30,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -71,7 +71,13 @@ public final class UploadService implements BiConsumer<Link, Link.Question> {
     Submission batch = upload.batch().submissions().get(0);
     try (Forwarder.Body body = server.new Body()) {
       return upload.isStaged()
-          ? reader.stage(batch, upload.files().get(0).name(), upload.files().get(0).compression(), body, server, upload.isResendable())
+          ? reader.stage(
+              batch,
+              upload.files().get(0).name(),
+              upload.files().get(0).compression(),
+              body,
+              server,
+              upload.isResendable())
           : reader.submit(batch, upload.files(), body, server);
     }
   }

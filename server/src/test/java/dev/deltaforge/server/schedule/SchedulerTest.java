@@ -1,7 +1,5 @@
 package dev.deltaforge.server.schedule;
 
-import dev.deltaforge.errors.ErrorCode;
-import java.util.concurrent.CancellationException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.deltaforge.engine.task.NoExecutorException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.server.election.Activity.Failure;
@@ -24,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -135,7 +135,11 @@ class SchedulerTest {
 
     try (Scheduler unused =
         new Scheduler(
-            cluster, Schedule.NOW, new SingleServerElection(), new Signal(), new CompletableFuture<>())) {
+            cluster,
+            Schedule.NOW,
+            new SingleServerElection(),
+            new Signal(),
+            new CompletableFuture<>())) {
       secondRun.get();
     }
   }

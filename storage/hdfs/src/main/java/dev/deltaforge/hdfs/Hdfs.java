@@ -1,6 +1,5 @@
 package dev.deltaforge.hdfs;
 
-import java.util.regex.Matcher;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;

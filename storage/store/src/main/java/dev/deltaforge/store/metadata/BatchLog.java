@@ -1,10 +1,10 @@
 package dev.deltaforge.store.metadata;
 
-import dev.deltaforge.store.io.Folders;
-import dev.deltaforge.errors.FilesGoneException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.FilesGoneException;
 import dev.deltaforge.errors.SendAgainException;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.PackName;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.CommitLog;
