@@ -43,3 +43,7 @@ SELECT x, GREATEST(due, ts) FROM orders, (VALUES (1 + 1), (-1), (1.5 / 2)) v (x)
 SELECT s.*, o.* FROM (SELECT o.id, s.id FROM shops s JOIN orders o USING (city)) s (a), orders o WHERE a = o.id
 WITH orders AS (SELECT id + 1 AS id FROM orders), b (x) AS (VALUES (2), (1 + 2)) SELECT * FROM b JOIN orders ON x = id
 SELECT DISTINCT city, RANK() OVER (ORDER BY staff % 2.5) AS place FROM shops ORDER BY place DESC, 1 LIMIT 3
+SELECT interval, day, interval AS seconds FROM (SELECT qty AS interval, due AS day FROM orders) x
+SELECT city FROM orders GROUP BY city ORDER BY SUM(qty) FILTER (WHERE id IN (1, 2, 3)) + 1, 1 LIMIT 3
+SELECT RANK() OVER (PARTITION BY qty IN (1, 2) ORDER BY COUNT(*)) FROM orders GROUP BY qty IN (1, 2), city
+SELECT qty / 2 AS qty, COUNT(*) FROM orders GROUP BY 1 HAVING qty / 2 > 0

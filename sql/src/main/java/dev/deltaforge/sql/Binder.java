@@ -1,5 +1,6 @@
 package dev.deltaforge.sql;
 
+import dev.deltaforge.sql.Names.Clash;
 import dev.deltaforge.sql.Names.Column;
 import dev.deltaforge.sql.Names.Value;
 import java.util.ArrayList;
@@ -120,7 +121,7 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
 
   private Names names(From from, Names outer) {
     From own = from == null ? new From(null, Map.of(), List.of()) : from;
-    return new Names(this, outer, own, List.of(), false);
+    return new Names(this, outer, own, List.of(), Clash.COLUMN_WINS);
   }
 
   private Query select(SqlSelect written, Names outer) {
@@ -142,12 +143,20 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
     SqlSelect select = QueryParser.select((SqlNodeList) written.operand(0), list);
     select.setFrom(names.from().node);
     select.setWhere(names.node(written.getWhere()));
-    Names later = names.with(items, false);
+    Names later = names.with(items, Clash.COLUMN_WINS);
     if (written.getGroup() != null) {
       select.setGroupBy(each(written.getGroup(), it -> key(it, later, names.from().columns)));
     }
-    select.setHaving(later.node(written.getHaving()));
-    select.setQualify(names.with(items, true).node(written.getQualify()));
+    // PostgreSQL refuses a column that no group has, so there the alias is meant, as elsewhere.
+    List<SqlNode> groups =
+        select.getGroup() == null
+            ? List.of()
+            : select.getGroup().stream().map(it -> selected(it, list)).toList();
+    Clash ungrouped =
+        (name, column, alias) ->
+            column instanceof SqlIdentifier && groups.stream().noneMatch(it -> has(it, column));
+    select.setHaving(names.with(items, ungrouped).node(written.getHaving()));
+    select.setQualify(names.with(items, Clash.REFUSED).node(written.getQualify()));
     if (written.hasOrderBy()) {
       SqlNodeList order = each(written.getOrderList(), it -> key(it, later, List.of()));
       if (written.isDistinct() && order.stream().allMatch(Binder::isOrdinal)) {
@@ -183,6 +192,19 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
         name instanceof SqlIdentifier own
             ? new Column(own.names.get(own.names.size() - 1), true, value.width(), node)
             : new Column(value.name(), false, value.width(), node));
+  }
+
+  private static SqlNode selected(SqlNode key, SqlNodeList items) {
+    int number = key instanceof SqlLiteral ordinal ? ordinal.intValue(true) : 0;
+    return 0 < number && number <= items.size() ? items.get(number - 1) : key;
+  }
+
+  private static boolean has(SqlNode whole, SqlNode part) {
+    List<SqlNode> operands =
+        whole instanceof SqlCall call
+            ? call.getOperandList()
+            : whole instanceof SqlNodeList list ? list : List.of();
+    return whole != null && (same(whole, part) || operands.stream().anyMatch(it -> has(it, part)));
   }
 
   private static boolean isOrdinal(SqlNode key) {

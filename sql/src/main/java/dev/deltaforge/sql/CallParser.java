@@ -36,18 +36,24 @@ record CallParser(Statement words, QueryParser queries, ValueParser values) {
       throw Refusal.ofFunction(name, "");
     }
     words.expect(name);
-    SqlNode call = queries.enclosed(() -> arguments(name, at));
-    if (name.matches(AGGREGATES) && words.accept("FILTER ( WHERE")) {
-      call = SqlStdOperatorTable.FILTER.createCall(at, call, values.value());
-      words.expect(")");
-    }
+    SqlNode call =
+        name.matches(AGGREGATES)
+            ? values.inAggregate(() -> aggregate(name, at))
+            : queries.enclosed(() -> arguments(name, at));
     if (name.matches(RANKINGS)) {
       words.expect("OVER");
-      return SqlStdOperatorTable.OVER.createCall(at, call, values.inWindow(() -> window(name)));
+      return SqlStdOperatorTable.OVER.createCall(at, call, queries.enclosed(() -> window(name)));
     } else if (words.nextIs("OVER")) {
       throw Refusal.of("A window function other than ROW_NUMBER, RANK or DENSE_RANK", "OVER");
     }
     return call;
+  }
+
+  private SqlNode aggregate(String name, SqlParserPos at) {
+    SqlNode call = queries.enclosed(() -> plain(name, at));
+    return words.accept("FILTER ( WHERE")
+        ? SqlStdOperatorTable.FILTER.createCall(at, call, before(")", values.value()))
+        : call;
   }
 
   private SqlNode arguments(String name, SqlParserPos at) {

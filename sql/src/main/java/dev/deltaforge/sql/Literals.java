@@ -43,9 +43,7 @@ final class Literals {
       return SqlLiteral.createBoolean(word.equals("TRUE"), at);
     } else if (hasText && word.matches("DATE|TIMESTAMP|TIMESTAMPTZ") && words.accept(word)) {
       return time(Type.named(word).sql(), words.text(), at);
-    } else if (word.equals("INTERVAL")
-        && (words.peek(1).matches("(?s)['(\\d].*")
-            || words.peek(words.peek(1).equals("-") ? 3 : 2).matches("(" + UNITS + ")S?"))) {
+    } else if (word.equals("INTERVAL") && isInterval(words)) {
       words.expect(word);
       return hasText || words.nextIs("\\d+")
           ? interval(words, at)
@@ -53,6 +51,14 @@ final class Literals {
               at, operand.get(), interval("1" + words.take("(?i)(" + UNITS + ")S?", "a unit"), at));
     }
     return null;
+  }
+
+  /** A column may have that name too. */
+  private static boolean isInterval(Statement words) {
+    String first = words.peek(1);
+    return first.matches("(?s)['(\\d].*")
+        || ((first.equals("-") || Statement.isName(first))
+            && words.peek(first.equals("-") ? 3 : 2).matches("(" + UNITS + ")S?"));
   }
 
   private static SqlNode time(SqlTypeName type, String text, SqlParserPos at) {

@@ -19,10 +19,26 @@ import org.apache.calcite.sql.parser.SqlParserPos;
  * What the names in one clause mean, by PostgreSQL's rules: the clause's own tables come first, and
  * then those of the queries around it. An alias is the last resort, where a clause allows one.
  *
- * @param refusesDoubt whether a name may not be both a column and an alias, since dialects differ
+ * @param clash what a name means that is both a column of the clause's tables and an alias
  */
-record Names(
-    Binder binder, Names outer, Binder.From from, List<Column> aliases, boolean refusesDoubt) {
+record Names(Binder binder, Names outer, Binder.From from, List<Column> aliases, Clash clash) {
+  /** Decides between the two values. */
+  interface Clash {
+    Clash COLUMN_WINS = (name, column, alias) -> false;
+
+    /** Dialects differ in QUALIFY, which PostgreSQL lacks. */
+    Clash REFUSED =
+        (name, column, alias) -> {
+          if (!Binder.same(column, alias)) {
+            throw Binder.refusal(
+                name, name + " is both a column and an alias here. Rename the alias");
+          }
+          return false;
+        };
+
+    boolean meansAlias(SqlNode name, SqlNode column, SqlNode alias);
+  }
+
   /** An expression whose names are all qualified, and PostgreSQL's name for it, if it has one. */
   record Value(SqlNode node, Width width, String name) {}
 
@@ -37,8 +53,12 @@ record Names(
     }
   }
 
-  Names with(List<Column> otherAliases, boolean refuses) {
-    return new Names(binder, outer, from, otherAliases, refuses);
+  Names with(List<Column> otherAliases, Clash rule) {
+    return new Names(binder, outer, from, otherAliases, rule);
+  }
+
+  private Names withoutAliases() {
+    return with(List.of(), Clash.COLUMN_WINS);
   }
 
   /** Returns the columns of this name. One that is only implied yields to one that is written. */
@@ -74,7 +94,7 @@ record Names(
     if (written instanceof SqlIdentifier name && !name.isStar()) {
       return column(name).at(name);
     } else if (written.isA(SqlKind.QUERY)) {
-      Binder.Query query = binder.query(written, with(List.of(), false));
+      Binder.Query query = binder.query(written, withoutAliases());
       return new Value(query.node(), query.columns().get(0).width(), query.columns().get(0).name());
     } else if (written instanceof SqlNodeList list) {
       List<Value> all = list.stream().map(this::value).toList();
@@ -102,21 +122,21 @@ record Names(
       found = called(name.getSimple(), names.from.columns());
     }
     List<Column> aliased = called(name.getSimple(), aliases);
-    if (refusesDoubt && found.size() == 1) {
+    boolean meansAlias = found.isEmpty();
+    if (found.size() == 1 && !called(name.getSimple(), from.columns()).isEmpty()) {
       SqlNode own = found.get(0).at(name).node;
-      if (aliased.stream().anyMatch(it -> it.isNamed && !Binder.same(it.at(name).node, own))) {
-        throw Binder.refusal(name, name + " is both a column and an alias here. Rename the alias");
-      }
+      meansAlias =
+          aliased.stream()
+              .anyMatch(it -> it.isNamed && clash.meansAlias(name, own, it.at(name).node));
     }
-    return only(name, found.isEmpty() ? aliased : found);
+    return only(name, meansAlias ? aliased : found);
   }
 
   private Value call(SqlCall call) {
     SqlParserPos at = call.getParserPosition();
     SqlOperator operator = call.getOperator();
     String function = operator.getName();
-    Names inner =
-        function.matches("FILTER|" + CallParser.AGGREGATES) ? with(List.of(), false) : this;
+    Names inner = function.matches("FILTER|" + CallParser.AGGREGATES) ? withoutAliases() : this;
     List<SqlNode> operands = new ArrayList<>();
     List<Value> values = new ArrayList<>();
     for (SqlNode operand : call.getOperandList()) {
@@ -131,10 +151,16 @@ record Names(
       operands.add(values.get(values.size() - 1).node);
     }
     Width width = Width.ofCall(function, values.stream().map(Value::width).toList());
-    String name = function.matches("\\w+") ? function.toLowerCase(Locale.ROOT) : "";
-    if (function.matches("CAST|FILTER|OVER")) {
-      name = values.get(0).name;
-    }
+    String name =
+        switch (function) {
+          case "CAST", "FILTER", "OVER" -> values.get(0).name;
+          case "EPOCH" -> "extract";
+          case "TRIM" -> "btrim";
+          default ->
+              function.matches("\\W.*|" + CallParser.FIELDS)
+                  ? ""
+                  : function.toLowerCase(Locale.ROOT);
+        };
     if (operator.getKind() == SqlKind.CAST) {
       String type = ((SqlDataTypeSpec) operands.get(1)).getTypeName().getSimple();
       width = Width.named(type);

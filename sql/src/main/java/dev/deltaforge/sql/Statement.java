@@ -114,7 +114,11 @@ final class Statement {
   }
 
   boolean isAtName() {
-    return nextIs(NAME) && !nextIs(KEYWORDS + "|" + UNSUPPORTED);
+    return isName(peek(0));
+  }
+
+  static boolean isName(String word) {
+    return word.matches(NAME) && !word.matches(KEYWORDS + "|" + UNSUPPORTED);
   }
 
   SqlParserPos position() {

@@ -79,9 +79,12 @@ final class ValueParser {
           new Infix("%", Level.PRODUCT, SqlStdOperatorTable.PERCENT_REMAINDER),
           new Infix("::", Level.CAST, SqlStdOperatorTable.CAST));
 
+  /** Each is a level of recursion. */
+  private static final int MOST_ORS = 100;
+
   private final Statement words;
   private final QueryParser queries;
-  private int openWindows;
+  private int openAggregates;
 
   ValueParser(Statement words, QueryParser queries) {
     this.words = words;
@@ -97,11 +100,11 @@ final class ValueParser {
     return above(Level.MATCH);
   }
 
-  /** Reads a window. Calcite cannot plan an IN list in an aggregate there, so it gets ORs. */
-  SqlNode inWindow(Supplier<SqlNode> window) {
-    openWindows++;
-    SqlNode result = queries.enclosed(window);
-    openWindows--;
+  /** Reads an aggregate. Calcite cannot plan an IN list in one that orders rows, so it gets ORs. */
+  SqlNode inAggregate(Supplier<SqlNode> call) {
+    openAggregates++;
+    SqlNode result = call.get();
+    openAggregates--;
     return result;
   }
 
@@ -131,7 +134,7 @@ final class ValueParser {
     } else if (infix.words.matches("(NOT )?IN")) {
       SqlNode among =
           queries.enclosed(() -> queries.isAtQuery() ? queries.query() : queries.list(this::value));
-      if (openWindows > 0 && among instanceof SqlNodeList list) {
+      if (openAggregates > 0 && among instanceof SqlNodeList list && list.size() <= MOST_ORS) {
         SqlNode any =
             list.stream()
                 .<SqlNode>map(it -> EQUALS.createCall(at, left, it))

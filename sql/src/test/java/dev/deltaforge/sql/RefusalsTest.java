@@ -75,7 +75,7 @@ class RefusalsTest {
           SELECT id FROM u WHERE~ok = 2 => 5: Cannot apply '='
           SELECT~k FROM t, s => 5: Column 'k' is ambiguous
           SELECT a FROM t, s JOIN u~ON t.id = u.id => 5: Table 't' not found
-          SELECT k, SUM(a) AS a FROM t GROUP BY k~HAVING a > 1 => 5: Expression 't.a' is not being grouped
+          SELECT k, SUM(a) AS n FROM t GROUP BY k~HAVING a > 1 => 5: Expression 't.a' is not being grouped
           SELECT k AS a FROM t~QUALIFY RANK() OVER (ORDER BY a) = 1 => 5: a is both a column and an alias
           SELECT w + 1 FROM u => 4: A VARCHAR in the place of a
           SELECT k, COUNT(*) FROM t~GROUP BY ROLLUP (k) => 5: ROLLUP is not supported

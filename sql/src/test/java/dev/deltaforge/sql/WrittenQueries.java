@@ -48,7 +48,7 @@ final class WrittenQueries {
               LOWER($T); TRIM($T); LTRIM($T); RTRIM($T); TRIM(LEADING 'O' FROM $T); SUBSTRING($T FROM 2 FOR 2)
               SUBSTRING($T, $I); SUBSTR($T, $I, 3); REPLACE($T, 'o', $T); SPLIT_PART($T, ',', 1); CONCAT($T, ' ', #I)
               CONCAT($T, $B); COALESCE($T, 'none'); NULLIF($T, ''); CASE WHEN $B THEN $T ELSE $T END; LEAST($T, $T)
-              $D::DATE::TEXT; 'on ' || #D; ($B)::TEXT"""),
+              $D::DATE::TEXT; 'on ' || #D::DATE; ($B)::TEXT"""),
           "D",
           phrases(
               """

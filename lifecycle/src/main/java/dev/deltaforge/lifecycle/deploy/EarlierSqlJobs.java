@@ -74,8 +74,9 @@ public final class EarlierSqlJobs {
   static void checkSpelling(Graph job, Deployment newest) {
     List<Map<String, String>> earlier =
         newest.andEarlier().stream().map(Deployment::inputs).toList();
+    List<String> tables = job.inputs().stream().map(Input::name).toList();
     for (Input<?> input : job.inputs()) {
-      refuseRespelled("table", input.name(), newest.inputs().keySet());
+      refuseRespelled("table", input.name(), newest.inputs().keySet(), tables);
       for (String column : input.shape().names()) {
         String field = "(?iu)(?:\\{|, )(%s): ".formatted(Pattern.quote(column));
         List<String> kept =
@@ -85,13 +86,15 @@ public final class EarlierSqlJobs {
                         Pattern.compile(field).matcher(it.getOrDefault(input.name(), "")).results())
                 .map(it -> it.group(1))
                 .toList();
-        refuseRespelled("column", column, kept);
+        refuseRespelled("column", column, kept, input.shape().names());
       }
     }
   }
 
-  private static void refuseRespelled(String kind, String name, Collection<String> kept) {
-    Optional<String> other = kept.stream().filter(name::equalsIgnoreCase).findFirst();
+  private static void refuseRespelled(
+      String kind, String name, Collection<String> kept, List<String> declared) {
+    Optional<String> other =
+        kept.stream().filter(it -> it.equalsIgnoreCase(name) && !declared.contains(it)).findFirst();
     if (other.isPresent() && !kept.contains(name)) {
       throw new UnfitJobException(
           """
