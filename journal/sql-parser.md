@@ -35,3 +35,14 @@ A quotient of decimals is now computed in decimals, and each record's decimals a
 
 `WrittenQueries` pastes phrases together with no regard to precedence, and PostgreSQL 15 says what they mean. It uses bare names, stars, aliases that hide columns, quoted constants, commas and chains of `USING`.
 Each query is compared after a load and two incremental changes. Those that PostgreSQL refuses or fails on are left out. It does not write the differences above.
+
+| compiler | seeds of 120 queries | PostgreSQL answers | right | refused | wrong, or failed its run |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 101 to 105 | 526 | 331 | 158 | 37 |
+| this one | 101 to 130 | 3,165 | 3,151 | 14 | 0 |
+
+Seven of the 14 have a `HAVING` that Calcite finds to be never true, and six use a quotient or an `EXTRACT` where our type for it does not fit. `AsInPostgresTest` runs one seed, in about 20 s, and 12 with all seeds.
+The 20,000 queries of sqllogictest have the same outcomes as before, and all of TPC-H is accepted and equals DuckDB.
+
+On the way the generator found `CONCAT` of a condition, `GREATEST` with a quoted constant, and two failures inside Calcite. Twice it also wrote a computed date as text, which is one of the differences above, so that phrase now casts to `DATE` first.
+A wrong guess: we first let a column always beat an alias in `HAVING`, as PostgreSQL does. That refused `SUM(a) AS a … HAVING a > 1`, which 0.4.0 and other databases take. Now the alias counts if no group has the column.
