@@ -6,6 +6,6 @@
 
 **Cause.** The new jars had come with the preview, and so counted as code that was here before.
 
-**Fix.** A newer release is deployed if the last deployment failed and was of another job than the live one.
+**Fix.** A newer release is deployed if the last deployment failed, and was a preview or of another job than the live one.
 
 **Test.** `JobsTest.anUpgradeThatCameOnlyWithACancelledJobIsMadeAgain`.

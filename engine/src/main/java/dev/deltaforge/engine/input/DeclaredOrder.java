@@ -108,7 +108,7 @@ public final class DeclaredOrder {
           kept.blobFiles(SetNames.records(name)),
           kept.blobFiles(SetNames.quarantined(name)),
           versions,
-          store.secret());
+          compares ? store.secret() : new byte[0]);
     }
 
     /**

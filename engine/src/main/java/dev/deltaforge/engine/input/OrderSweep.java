@@ -20,6 +20,8 @@ import java.util.Optional;
 public final class OrderSweep {
   public static final long NO_DATE = Long.MIN_VALUE;
 
+  private static final String DATES = "snapshot-number/";
+
   private OrderSweep() {}
 
   record Swept(String field, String digest) {}
@@ -75,7 +77,7 @@ public final class OrderSweep {
   }
 
   private static Note<Long> dateNoteOf(String input) {
-    return Note.lasting("snapshot-number/" + input, Codec.of(Long.class));
+    return Note.lasting(DATES + input, Codec.of(Long.class));
   }
 
   /** Returns the head's state with the notes of the values that a pending rollback restores. */
@@ -84,6 +86,14 @@ public final class OrderSweep {
     for (String input : Note.lastingUnder(SetNames.order(""), head, target)) {
       state =
           noteOf(input).savedIn(state, noteOf(input).readFrom(target).orElse(new Swept("", "")));
+    }
+    // A build catches up by a rollback to a later version, whose snapshots it has not seen.
+    for (String input : Note.lastingUnder(DATES, target)) {
+      Note<Long> note = dateNoteOf(input);
+      state =
+          note.savedIn(
+              state,
+              Math.max(note.readFrom(head).orElse(NO_DATE), note.readFrom(target).orElseThrow()));
     }
     return state;
   }

@@ -44,6 +44,7 @@ public final class ProgressTracker implements AutoCloseable {
   private RunStatus reported;
   private Future<?> sampling;
   private boolean closed;
+  private boolean isPaused;
 
   public ProgressTracker(long version, Progress progress) {
     this.version = version;
@@ -95,6 +96,13 @@ public final class ProgressTracker implements AutoCloseable {
   }
 
   /** Once this returns, nothing more is reported. */
+  /** Says that nothing is under way, until the next stage begins. */
+  public synchronized void pause() {
+    isPaused = true;
+    reported = null;
+    progress.paused();
+  }
+
   @Override
   public synchronized void close() {
     closed = true;
@@ -104,6 +112,7 @@ public final class ProgressTracker implements AutoCloseable {
   }
 
   private synchronized void begin(Workflow workflow, Stage<?> stage, int number, int stages) {
+    isPaused = false;
     long tasksBefore = 0;
     if (current != null && current.workflow() == workflow) {
       tasksBefore = current.tasksBefore() + current.tasks();
@@ -136,7 +145,7 @@ public final class ProgressTracker implements AutoCloseable {
             current.name(),
             tasks,
             sum.machines());
-    if (!closed && !status.equals(reported)) {
+    if (!closed && !isPaused && !status.equals(reported)) {
       reported = status;
       try {
         progress.update(status);

@@ -421,7 +421,8 @@ public final class Ingest implements AutoCloseable {
         .upload()
         .outlook()
         .map(UploadContext::wholeLines)
-        .orElseGet(() -> guards.removals().wholeLinesFor(ingestion.submission().id()));
+        .orElseGet(
+            () -> guards.removals().wholeLinesFor(ingestion.submission().id(), store.peekHead()));
   }
 
   /** Parses files in this process. */

@@ -52,8 +52,9 @@ public final class LocalAcceptor implements Acceptor {
 
   @Override
   public Ticket begin(String id) {
+    UploadContext logs = store.outlook(id);
     UploadContext outlook =
-        store.outlook(id).withWholeLines(ingest.guards().removals().wholeLinesFor(id));
+        logs.withWholeLines(ingest.guards().removals().wholeLinesFor(id, logs.version()));
     var ended = new CompletableFuture<Void>();
     underWay.put(outlook.upload(), new UnderWay(id, ended));
     count.accept(1);

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.errors.Damage;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
@@ -17,6 +18,8 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Remembers which keys have lost their records in recent batches, by a delete, an exact line, a
@@ -24,6 +27,7 @@ import java.util.stream.LongStream;
  * reads each batch once. Thread-safe.
  */
 final class Removals {
+  private static final Logger LOG = LoggerFactory.getLogger(Removals.class);
   private static final long MOST_KEYS = LocalAcceptor.HEAP_BYTES / 64 / 100;
   private static final String ANY_INPUT = "";
 
@@ -53,16 +57,21 @@ final class Removals {
   }
 
   /**
-   * Returns the inputs whose noise this batch would be refused for. The empty name stands for all.
+   * Returns the inputs for whose noise a batch would be refused, if this version is the newest. The
+   * empty name stands for all.
    */
-  List<String> wholeLinesFor(String id) {
+  List<String> wholeLinesFor(String id, long version) {
     if (hasRefused(id)) {
       return List.of(ANY_INPUT);
     }
-    followReceipts();
-    if (!ofAll.isEmpty()) {
-      long published = store.head().inputVersion();
-      ofAll.values().removeIf(batch -> batch <= published);
+    try {
+      followReceipts(version);
+      if (!ofAll.isEmpty()) {
+        long published = store.version(version).inputVersion();
+        ofAll.values().removeIf(batch -> batch <= published);
+      }
+    } catch (DeltaForgeException e) {
+      LOG.debug("The upload goes on, and its guard will decide.", e);
     }
     return List.copyOf(ofAll.keySet());
   }
@@ -81,9 +90,9 @@ final class Removals {
   }
 
   /** This only spares refusals, so it may miss a batch. */
-  private synchronized void followReceipts() {
+  private synchronized void followReceipts(long version) {
     long accepted = store.knownAccepted();
-    long from = receiptsSeen < 0 ? store.head().inputVersion() : receiptsSeen;
+    long from = receiptsSeen < 0 ? store.version(version).inputVersion() : receiptsSeen;
     for (Receipt batch : store.knownReceiptsAfter(from).orElse(List.of())) {
       for (Receipt share : batch.byInput()) {
         Batch.Kind kind = Batch.Kind.ofContent(share.content());

@@ -156,6 +156,9 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
       try {
         return engine.inTurn(() -> commitWithRetries(request, shadow));
       } catch (DeltaForgeException e) {
+        if (e.code() == ErrorCode.CHECK_FAILED) {
+          shadow.pause();
+        }
         boolean mayBeReleased =
             e.code() == ErrorCode.CHECK_FAILED
                 && request.awaitsRelease().test(shadow.reached().number());

@@ -207,7 +207,11 @@ record Deployment(
         deployed.flatMap(then -> releaseOf(job.jars()).map(now -> now.compareTo(then))).orElse(0);
     // The code may have come only with another job, such as a preview, that never went live.
     boolean wasNeverTried =
-        order > 0 && rollout.phase() == Phase.FAILED && !origin.equals(old.origin);
+        order > 0
+            && rollout.phase() == Phase.FAILED
+            && (rollout.onHold()
+                || !origin.equals(old.origin)
+                || !Objects.equals(region, old.region));
     return wasNeverTried || (order >= 0 && !codes.contains(job.code()));
   }
 

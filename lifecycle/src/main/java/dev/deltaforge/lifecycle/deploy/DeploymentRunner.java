@@ -112,12 +112,7 @@ public final class DeploymentRunner {
       return Optional.empty();
     }
     try {
-      LongPredicate awaitsRelease =
-          version -> {
-            progress.paused();
-            return held.awaitRelease(version);
-          };
-      return build(build, Mode.AUTO, waitsForInput, awaitsRelease, progress);
+      return build(build, Mode.AUTO, waitsForInput, held::awaitRelease, progress);
     } catch (DeltaForgeException e) {
       triedInput = endsTheDeployment(e) ? input : List.of();
       throw e;

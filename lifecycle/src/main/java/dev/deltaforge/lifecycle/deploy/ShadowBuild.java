@@ -123,6 +123,11 @@ final class ShadowBuild implements AutoCloseable {
         new Checks(store, reached, job, deployment).enforce(outcome, batches.size(), candidate);
   }
 
+  /** Stops showing progress, until there is more to do. */
+  void pause() {
+    tracker.pause();
+  }
+
   private String saveCandidate() {
     return Candidate.of(reached.number(), outcome.tables(job.graph()), outcome.state())
         .saveIn(store.storage(), branch.draft(reached).stateFolder());

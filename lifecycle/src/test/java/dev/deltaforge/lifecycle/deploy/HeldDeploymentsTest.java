@@ -195,6 +195,9 @@ class HeldDeploymentsTest {
     var build = CompletableFuture.supplyAsync(() -> server.buildInBackground(progress));
     try {
       await(() -> isPaused.get() && !holds().isEmpty());
+      // Progress is sampled each second.
+      Thread.sleep(1500);
+      assertThat(isPaused).isTrue();
       one.deployments.approve(holds().get(0).id());
 
       assertThat(build.join()).isPresent();

@@ -83,6 +83,21 @@ class SnapshotDatesTest {
     assertThat(published()).doesNotContain("{'id':2}");
   }
 
+  @Test
+  void aDoubtOutlastsACutoverThatCaughtUpWithItsSnapshot() {
+    start("{'id':1,'at':50}", "{'id':2,'at':5}");
+    site.deployOrdered("record Row(long id) {}", "at");
+    site.build(
+        () -> {
+          dump("{'id':1,'at':50}");
+          published();
+        });
+    site.close();
+    site = new ChangingStore(folder, Store.open(new LocalStorage(folder.resolve("store"))));
+
+    assertThatThrownBy(() -> site.submit("{'id':2,'at':6}")).hasMessageContaining("may be late");
+  }
+
   private void start(String... lines) {
     site.deployOrdered("record Row(long id) {}", "at");
     site.submit(lines);
