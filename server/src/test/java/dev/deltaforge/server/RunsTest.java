@@ -102,6 +102,25 @@ class RunsTest extends ServerCase {
   }
 
   @Test
+  void failedRunIsStillShownAfterARestart() throws Exception {
+    rig.onMap =
+        text -> {
+          throw new IllegalStateException("poisoned");
+        };
+    try (Server first = rig.start()) {
+      Client client = Rig.client(first);
+      submit(client, "1", "a");
+      assertRefused(ErrorCode.USER_CODE, () -> client.run("auto"));
+      await(() -> Rig.raw(first, "GET /v1/failed-runs").body().contains("poisoned"));
+    }
+
+    Client client = Rig.client(rig.start());
+
+    await(() -> client.status().lastFailure() != null);
+    assertThat(client.status().lastFailure().get("message").asText()).contains("poisoned");
+  }
+
+  @Test
   void failedRunIsShownAndTriedAgain() throws Exception {
     rig.schedule = Schedule.parse("50ms");
     Client client = Rig.client(rig.start());

@@ -1,5 +1,7 @@
 package dev.deltaforge.cli.access;
 
+import static dev.deltaforge.protocol.json.Json.WIRE;
+
 import dev.deltaforge.client.Status;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
@@ -23,6 +25,7 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.server.schedule.FailedRuns;
 import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
@@ -152,7 +155,10 @@ public final class CommandService extends LocalService {
   @Override
   public Status status() {
     Status status = super.status();
-    return LastFailure.find(store, status.version()).map(status::withFailure).orElse(status);
+    return LastFailure.find(store, status.version())
+        .or(() -> new FailedRuns(store).unresolved().map(WIRE::tree))
+        .map(status::withFailure)
+        .orElse(status);
   }
 
   /** Stops the work of other processes, since this one has none. */

@@ -61,6 +61,12 @@ final class ActivityReporter {
     }
   }
 
+  /** Takes over a failure from the store, since no server may have outlasted it. */
+  synchronized void inherit(Failure noted) {
+    lastFailure = lastFailure == null ? noted : lastFailure;
+    announce();
+  }
+
   synchronized void succeeded() {
     lastFailure = null;
     idle();

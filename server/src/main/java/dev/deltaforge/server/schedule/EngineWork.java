@@ -118,6 +118,11 @@ public final class EngineWork implements LeaderWork {
   }
 
   @Override
+  public Optional<Failure> unresolvedFailure() {
+    return new FailedRuns(store).unresolved();
+  }
+
+  @Override
   public void noteFailure(Failure failure) {
     new FailedRuns(store).add(store.numberAfter(store.peekHead()), failure);
   }

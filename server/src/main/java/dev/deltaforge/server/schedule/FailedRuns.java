@@ -3,10 +3,12 @@ package dev.deltaforge.server.schedule;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.server.election.Activity.Failure;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.Version;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Comparator;
@@ -37,6 +39,17 @@ public record FailedRuns(Store store) {
   public List<FailedRun> list() {
     List<String> paths = paths().stream().limit(KEPT).toList();
     return store.storage().each(paths, this::read).stream().flatMap(Optional::stream).toList();
+  }
+
+  /** Returns the failure that keeps the pending batches from the next version, if one is noted. */
+  public Optional<Failure> unresolved() {
+    Version head = store.head();
+    return paths().stream()
+        .findFirst()
+        .flatMap(this::read)
+        .filter(run -> run.version() == store.numberAfter(head.number()))
+        .map(FailedRun::failure)
+        .filter(it -> it.code() != ErrorCode.CANCELLED && store.accepted() > head.inputVersion());
   }
 
   /** Notes a failure. A retry replaces its note, so that it cannot push out all the others. */

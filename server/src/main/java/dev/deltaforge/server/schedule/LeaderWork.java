@@ -47,6 +47,11 @@ public interface LeaderWork extends AutoCloseable {
   /** Returns the longest that a batch waited for the last version published here. */
   Optional<Duration> lastFreshness();
 
+  /** Returns the failure that an earlier leader has noted, unless a version has followed it. */
+  default Optional<Failure> unresolvedFailure() {
+    return Optional.empty();
+  }
+
   /** Notes in the store that a run published nothing. */
   void noteFailure(Failure failure);
 

@@ -203,6 +203,7 @@ public final class Scheduler implements Leader {
   private void connect() {
     reporter.idle();
     try {
+      work.unresolvedFailure().ifPresent(reporter::inherit);
       work.connect().ifPresent(last -> trigger = new RunTrigger(schedule, last, election::uploads));
       reporter.idle();
     } catch (Throwable e) {
