@@ -22,8 +22,9 @@ None but the last was built, so the others have no numbers.
 
 The pairs no longer count deaths. So `WorkerPool`'s names of connections went, with the wait for a replacement and the rule that no map is hedged after a death. `WorkerChoice` is the one place that picks a worker, and `Standing` has all that it goes by.
 
-Two traps showed on reading:
+Three traps showed on reading:
 
+- A leader that is cut off from its workers would wait for executors that cannot reach it either, and [give way late](bugs/a-leader-that-no-executor-reaches-gives-way-late.md). So if no worker answers and none was lost, it first lets another server lead, as often as `ExecutorWatchdog` allows: once in ten minutes.
 - A leader that has been replaced loses its workers too. If it started Spark at once, it would end its successor's application. So it waits 2 s, in which it learns of the new term.
 - Where the executors hold the workers, a record may have ended them all, and Spark's driver has counted no death. It would give up after 15 s, as in [an older bug](bugs/a-killing-record-is-never-quarantined-if-pods-start-slowly.md). So a handover tells it to wait.
 

@@ -141,13 +141,14 @@ public final class Server implements AutoCloseable {
         peers,
         () -> {
           var end = new CompletableFuture<Void>();
-          Supplier<Runner> large = () -> runner(backend, watchdog.during(end));
+          ExecutorWait wait = watchdog.during(end);
+          Supplier<Runner> large = () -> runner(backend, wait);
           long term = election.term();
           Supplier<Runner> runners =
               () ->
                   backend
                       .smallRuns()
-                      .map(small -> uploads.newRunner(term, store, small, large))
+                      .map(small -> uploads.newRunner(term, store, small, large, wait))
                       .orElseGet(large);
           var leader = new LocalService(store, backend.job(), runners, settings.poison());
           leader.parseOn(uploads::parsers, uploads.childParser());

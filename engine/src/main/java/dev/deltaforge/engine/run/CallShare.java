@@ -3,9 +3,10 @@ package dev.deltaforge.engine.run;
 import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import java.util.Collections;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -18,8 +19,9 @@ final class CallShare implements AutoCloseable {
   private static final int HALVES = 2;
   private static final long POLL_MILLIS = 200;
 
-  /** By the store's location. */
-  private static final Map<String, Semaphore> FREE = new ConcurrentHashMap<>();
+  /** By the open store, which a leader's runs and builds have in common. */
+  private static final Map<Object, Semaphore> FREE =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   private final Semaphore free;
   private final int halves;
@@ -29,8 +31,13 @@ final class CallShare implements AutoCloseable {
     this.halves = halves;
   }
 
+  /** Returns one for a wave that makes no calls. */
+  static CallShare unlimited() {
+    return new CallShare(new Semaphore(0), HALVES);
+  }
+
   /** Waits for a share of {@code limit} calls. */
-  static CallShare take(String store, boolean isBuild, int limit) {
+  static CallShare take(Object store, boolean isBuild, int limit) {
     Semaphore free = FREE.computeIfAbsent(store, first -> new Semaphore(HALVES, true));
     int least = limit < HALVES ? HALVES : 1;
     try {

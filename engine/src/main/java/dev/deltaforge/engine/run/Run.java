@@ -176,7 +176,8 @@ public record Run(
         tasks,
         source,
         runner.slots(),
-        limit -> CallShare.take(store.storage().location(), isBuild, limit),
+        limit ->
+            destination.isDryRun() ? CallShare.unlimited() : CallShare.take(store, isBuild, limit),
         workflow,
         tracker,
         job);

@@ -4,6 +4,7 @@ import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -190,9 +191,10 @@ public final class ServerUploads implements AutoCloseable {
   }
 
   /** Returns a runner on the workers among the ingest processes, for one term as leader. */
-  public Runner newRunner(long term, Store store, SmallRuns settings, Supplier<Runner> large) {
+  public Runner newRunner(
+      long term, Store store, SmallRuns settings, Supplier<Runner> large, ExecutorWait wait) {
     return ClusterRunner.sparing(
-        directory, WorkerPool.ofTerm(term, peers.linkSecret()), store, settings, large);
+        directory, WorkerPool.ofTerm(term, peers.linkSecret()), store, settings, large, wait);
   }
 
   /** Returns the ingest processes, as parsers of files. */

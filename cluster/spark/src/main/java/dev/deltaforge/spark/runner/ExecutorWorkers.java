@@ -38,7 +38,8 @@ record ExecutorWorkers(SparkRunner spark, SparkConf conf) implements WorkerSourc
           WorkerPool.ofNewWorkers(secret),
           store,
           Settings.smallRuns(spark.conf()),
-          spark);
+          spark,
+          spark.executorWait());
     } catch (RuntimeException | Error e) {
       spark.close();
       throw e;

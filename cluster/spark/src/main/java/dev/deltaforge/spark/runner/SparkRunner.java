@@ -115,6 +115,10 @@ final class SparkRunner implements Runner {
     return new View(Reads.CACHED, /* isBackground= */ true, ShardHosts.UNKNOWN);
   }
 
+  ExecutorWait executorWait() {
+    return wait;
+  }
+
   SparkConf conf() {
     return conf;
   }

@@ -4,6 +4,7 @@ import dev.deltaforge.engine.cost.CostModel;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.shuffle.Shards;
+import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.SmallRuns;
 import dev.deltaforge.engine.task.Workflow;
@@ -64,13 +65,18 @@ public final class ClusterRunner implements Runner {
 
   /** Takes over the pool and the runner for large work. */
   public ClusterRunner(
-      WorkerSource source, WorkerPool pool, Store store, SmallRuns settings, Runner large) {
+      WorkerSource source,
+      WorkerPool pool,
+      Store store,
+      SmallRuns settings,
+      Runner large,
+      ExecutorWait wait) {
     this.pool = pool;
     this.store = store;
     this.settings = settings;
     this.large = large;
     placement = new Placement(source, pool, store, settings, this::tellHeirs);
-    handover = new Handover(() -> store.head().number(), () -> afterLoss(source));
+    handover = new Handover(() -> store.head().number(), () -> afterLoss(source), wait);
   }
 
   /**
@@ -82,9 +88,10 @@ public final class ClusterRunner implements Runner {
       WorkerPool pool,
       Store store,
       SmallRuns settings,
-      Supplier<Runner> runners) {
+      Supplier<Runner> runners,
+      ExecutorWait wait) {
     var large = new OnDemandRunner(runners);
-    var runner = new ClusterRunner(source, pool, store, settings, large);
+    var runner = new ClusterRunner(source, pool, store, settings, large, wait);
     large.keepUnless(() -> runner.knowsAState && runner.smallShards() > 0);
     try {
       runner.knowsAState = store.head().number() > 0;

@@ -1,6 +1,7 @@
 package dev.deltaforge.worker.leader;
 
 import dev.deltaforge.engine.slice.SliceSizes;
+import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.NoExecutorException;
 import dev.deltaforge.engine.watch.OutOfHeapException;
@@ -9,6 +10,7 @@ import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,7 @@ final class Handover {
 
   private final LongSupplier head;
   private final Runnable onLoss;
+  private final ExecutorWait wait;
   private String job = "";
   private long untilHead = -1;
   private int versions;
@@ -37,8 +40,10 @@ final class Handover {
   /**
    * @param head returns the number of the newest version
    * @param onLoss is run before Spark takes a run in which workers may have ended
+   * @param wait may have another server lead, since the workers may reach that one
    */
-  Handover(LongSupplier head, Runnable onLoss) {
+  Handover(LongSupplier head, Runnable onLoss, ExecutorWait wait) {
+    this.wait = wait;
     this.head = head;
     this.onLoss = onLoss;
   }
@@ -69,10 +74,12 @@ final class Handover {
       }
       return failure;
     } else if (!mayPassOnSpark(failure)
-        || (failure instanceof LostBlockException && isFirstLossOfBlocks())) {
+        || (failure instanceof LostBlockException && isFirstLossOfBlocks())
+        || (failure instanceof NoExecutorException
+            && !wait.goesOn(ChronoUnit.FOREVER.getDuration()))) {
       return failure;
     }
-    // The advice in such a message is not for a run that goes on, and it may quote a key.
+    // The advice in such a message is for a run that has failed.
     String why =
         isLackOfMemory(failure)
             ? "A worker ran out of memory. Give the workers as much heap as an executor has."

@@ -2,6 +2,7 @@ package dev.deltaforge.worker.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.NoExecutorException;
 import dev.deltaforge.engine.watch.OutOfHeapException;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class HandoverTest {
   private final AtomicLong head = new AtomicLong(7);
-  private final Handover handover = new Handover(head::get, () -> {});
+  private final Handover handover = new Handover(head::get, () -> {}, ExecutorWait.IN_FULL);
 
   static Stream<Throwable> failuresOfThePairs() {
     return Stream.of(
@@ -52,6 +53,15 @@ class HandoverTest {
   void whatSparkWouldNotCureStaysWithThePairs(Throwable failure) {
     assertThat(handover.after("job", failure)).isSameAs(failure);
     assertThat(handover.reasonFor("job")).isEmpty();
+  }
+
+  @Test
+  void aLeaderThatHearsNoWorkerFirstLetsAnotherLead() {
+    var withRivals = new Handover(head::get, () -> {}, inVain -> false);
+    var silence = new NoExecutorException("No worker answers.");
+
+    assertThat(withRivals.after("job", silence)).isSameAs(silence);
+    assertThat(withRivals.reasonFor("job")).isEmpty();
   }
 
   @Test
