@@ -1,6 +1,7 @@
 package dev.deltaforge.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job of SQL through deployments, and on rows that it cannot take. */
 class SqlJobTest {
@@ -295,6 +297,21 @@ class SqlJobTest {
 
       assertThat(store.lines("v")).containsExactly("{\"n\":%d}".formatted(a == 1 ? -6 : 6));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a subquery computes its own rows, even if no outer row needs them",
+      withExceptions = AssertionError.class)
+  void aCaseGuardsWhatASubqueryComputesOfItsOwnRows() throws IOException {
+    store.deploy(
+        Comparison.TABLES
+            + "CREATE MATERIALIZED VIEW v AS"
+            + " SELECT CASE WHEN a > 0 THEN (SELECT MAX(1 / b) FROM s) END FROM t");
+    store.submit("t", "{\"id\":1,\"a\":0}");
+    store.submit("s", "{\"id\":1,\"b\":0}");
+
+    assertThatCode(() -> store.run(Mode.AUTO)).doesNotThrowAnyException();
   }
 
   private List<String> rebuiltBy(Deployer candidate) {
