@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.Usage;
 import dev.deltaforge.store.io.Storage;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,8 @@ final class FolderWarehouse implements Warehouse {
           TableFolder.plain(found.location()).equals(TableFolder.plain(folder.location())),
           "The table at %s was made at %s, and names the files there. Use that location, or an empty one."
               .formatted(folder.location(), found.location()));
-      return Optional.of(FutureTimes.without(found));
+      String file = pathOf(table, newest);
+      return Optional.of(FutureTimes.without(found, () -> writtenAt(file)));
     }
   }
 
@@ -251,5 +253,12 @@ final class FolderWarehouse implements Warehouse {
 
   private static String pathOf(String table, long number) {
     return table + "/metadata/v" + number + ".metadata.json";
+  }
+
+  private Instant writtenAt(String file) {
+    return storage
+        .status(file)
+        .map(it -> Instant.EPOCH.plusNanos(it.modifiedNanos()))
+        .orElseThrow(() -> new CommitFailedException("%s has just been replaced.", file));
   }
 }

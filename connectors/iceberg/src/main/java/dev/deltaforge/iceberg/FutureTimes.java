@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.HistoryEntry;
@@ -29,16 +30,20 @@ final class FutureTimes {
     return Optional.of(Instant.ofEpochMilli(last)).filter(Instant.now().plus(TOLERANCE)::isBefore);
   }
 
-  /** Returns a table with such times in its logs put back to now. Snapshots keep their own. */
-  static TableMetadata without(TableMetadata table) {
+  /**
+   * Returns a table with such times in its logs put back to that of its file, which the storage's
+   * clock has dated. If that is ahead too, this machine's clock may be the wrong one. Snapshots
+   * keep their own times.
+   */
+  static TableMetadata without(TableMetadata table, Supplier<Instant> written) {
     if (of(table).isEmpty()) {
       return table;
     }
-    long now = System.currentTimeMillis();
+    long most = written.get().toEpochMilli();
     JsonNode json = JsonUtil.parse(TableMetadataParser.toJson(table), it -> it);
-    limit(json, "last-updated-ms", now);
+    limit(json, "last-updated-ms", most);
     Stream.of("snapshot-log", "metadata-log")
-        .forEach(log -> json.path(log).forEach(entry -> limit(entry, "timestamp-ms", now)));
+        .forEach(log -> json.path(log).forEach(entry -> limit(entry, "timestamp-ms", most)));
     return TableMetadataParser.fromJson(table.metadataFileLocation(), json.toString());
   }
 

@@ -114,7 +114,7 @@ final class IcebergSink implements Sink {
   public boolean has(SinkTable table) {
     return find(nameOf(table))
         .filter(it -> note(COMMITTED).equals(stampOf(it)))
-        .filter(it -> Schemas.fits(table.shape(), it))
+        .filter(it -> Schemas.fits(table.shape(), it) && Schemas.areThoseOfItsFiles(it))
         .filter(it -> folderOf(it).readAll(it.currentSnapshot().manifestListLocation()).isPresent())
         .isPresent();
   }
@@ -378,7 +378,7 @@ final class IcebergSink implements Sink {
     if (future.isPresent()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
-          "The catalog dates the last change of the table %s to %s, and takes no earlier one. Check the clocks. The sink goes on at that time, or once you drop the table."
+          "The last change of the table %s is dated %s, and Iceberg takes no earlier one. Check the clocks. The sink goes on at that time, or once you drop the table, or in a folder `touch` its newest metadata file."
               .formatted(name, future.get()));
     }
     return new Draft(get(name), folderOf(get(name)), step);

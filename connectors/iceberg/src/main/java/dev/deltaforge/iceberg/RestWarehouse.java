@@ -38,10 +38,11 @@ final class RestWarehouse implements Warehouse {
   private final RESTSessionCatalog catalog =
       new RESTSessionCatalog(
           config ->
-              HTTPClient.builder(config)
-                  .uri(config.get(CatalogProperties.URI))
-                  .withHeaders(RESTUtil.configHeaders(config))
-                  .build(),
+              CatalogAnswers.checkedIn(
+                  HTTPClient.builder(config)
+                      .uri(config.get(CatalogProperties.URI))
+                      .withHeaders(RESTUtil.configHeaders(config))
+                      .build()),
           (context, config) -> new InMemoryFileIO());
   private final SessionCatalog.SessionContext session = SessionCatalog.SessionContext.createEmpty();
   private final Map<String, TableOperations> loaded = new ConcurrentHashMap<>();

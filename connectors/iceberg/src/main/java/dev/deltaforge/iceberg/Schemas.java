@@ -63,9 +63,17 @@ final class Schemas {
   }
 
   static boolean fits(Shape.Struct shape, TableMetadata table) {
-    return TypeUtil.assignIncreasingFreshIds(table.schema())
-        .asStruct()
-        .equals(TypeUtil.assignIncreasingFreshIds(of(shape, 0)).asStruct());
+    Type current = table.schema().asStruct();
+    return typeOf(shape, List.of(current), new Ids(table.lastColumnId())).equals(current);
+  }
+
+  /** A column that somebody has dropped and added again, or swapped, has another id. */
+  static boolean areThoseOfItsFiles(TableMetadata table) {
+    Integer id = table.currentSnapshot().schemaId();
+    Schema written = id == null ? table.schema() : table.schemasById().get(id);
+    return written != null
+        && TypeUtil.indexByName(written.asStruct())
+            .equals(TypeUtil.indexByName(table.schema().asStruct()));
   }
 
   /** Gives a Parquet file's columns the ids by which Iceberg finds them. */
@@ -112,7 +120,9 @@ final class Schemas {
             value,
             earlier.stream().filter(it -> it.fieldId() == id).map(Types.NestedField::type).toList(),
             ids);
+    // Older snapshots may have nulls there, which readers would not look for.
     return SinkTable.isOptional(shape)
+            || earlier.stream().anyMatch(it -> it.fieldId() == id && it.isOptional())
         ? Types.NestedField.optional(id, name, type)
         : Types.NestedField.required(id, name, type);
   }

@@ -41,6 +41,7 @@ final class Database implements AutoCloseable {
   private final Properties settings = new Properties();
   private volatile Connection connection;
   private String schema;
+  private String anchor;
 
   Database(ConnectorConfig config) {
     spec = config.spec();
@@ -239,10 +240,23 @@ final class Database implements AutoCloseable {
     return quote(schema()) + "." + quote(name);
   }
 
+  /**
+   * The usual search path begins with a schema of the user's name, which anybody may make later. So
+   * the sink then stays where the user has this table already.
+   */
+  void stayBeside(String table) {
+    anchor = table;
+  }
+
   String schema() {
     if (schema == null) {
       schema =
-          value("SELECT current_schema()")
+          value(
+                  """
+                  SELECT coalesce((SELECT nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                    WHERE c.oid = to_regclass(?) AND pg_get_userbyid(relowner) = current_user
+                      AND current_schema() = current_user), current_schema())""",
+                  quote(anchor))
               .orElseThrow(
                   () ->
                       new DeltaForgeException(

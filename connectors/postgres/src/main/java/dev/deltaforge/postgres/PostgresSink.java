@@ -80,6 +80,7 @@ final class PostgresSink implements Sink {
             + UUID.nameUUIDFromBytes((owner + " " + prefix).getBytes(UTF_8))
                 .toString()
                 .substring(24);
+    database.stayBeside(checkpointTable);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.compression.CompressionCodecFactory.BytesInputCompressor;
@@ -18,6 +19,7 @@ import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.api.RecordConsumer;
+import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 
 /**
@@ -46,8 +48,7 @@ public final class ParquetSink implements RowSink {
    */
   private static final int LARGE_ROW = 256 << 10;
 
-  private ParquetProperties properties =
-      ParquetProperties.builder().withStatisticsTruncateLength(LONGEST_STATISTIC).build();
+  private ParquetProperties properties;
   private boolean hasLargeRows;
   private final ParquetColumns columns;
   private final MessageType schema;
@@ -73,6 +74,15 @@ public final class ParquetSink implements RowSink {
       throws IOException {
     columns = new ParquetColumns(shape, advice);
     schema = label.apply(columns.schema());
+    var settings = ParquetProperties.builder().withStatisticsTruncateLength(LONGEST_STATISTIC);
+    for (ColumnDescriptor column : schema.getColumns()) {
+      // Iceberg's Java reader takes their bounds for signed, and would skip groups that match.
+      if (column.getPrimitiveType().getLogicalTypeAnnotation()
+          instanceof UUIDLogicalTypeAnnotation) {
+        settings.withStatisticsEnabled(String.join(".", column.getPath()), false);
+      }
+    }
+    properties = settings.build();
     file =
         new ParquetFileWriter(
             new ParquetStream(out),

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.protocol.ConnectorSpec;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -16,9 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -84,6 +91,46 @@ class IcebergFolderIT {
 
     compare(first, "v1");
     compare(library.export(), "v2");
+  }
+
+  @Test
+  void aMachineWhoseClockIsBehindTheStoragesMisdatesNothing() throws IOException {
+    add(lake, Map.of());
+    library.publish("a", "red");
+    sync();
+    for (Path table : files("", "")) {
+      for (Path metadata : files(table.getFileName() + "/metadata", ".json")) {
+        postdate(metadata);
+        Files.setLastModifiedTime(metadata, FileTime.from(Instant.now().plusSeconds(7200)));
+      }
+    }
+
+    library.publish("a", "grey");
+
+    assertThatThrownBy(this::sync).hasMessageContaining("Check the clocks");
+  }
+
+  @Test
+  void aUuidColumnHasNoBoundsThatIcebergWouldMisread() throws IOException {
+    record Named(String id, UUID uuid) {}
+    add(lake, Map.of());
+    library.deploy(
+        "named",
+        (pipeline, books) ->
+            pipeline.output(
+                "books", books.map(Named.class, it -> new Named(it.id(), new UUID(1, 2))), "id"));
+    library.publish("a", "red");
+    sync();
+
+    byte[] file = Files.readAllBytes(files("books/data", ".parquet").get(0));
+    int size = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(file.length - 8);
+    var footer =
+        Util.readFileMetaData(new ByteArrayInputStream(file, file.length - 8 - size, size));
+
+    assertThat(footer.getRow_groups().get(0).getColumns())
+        .extracting(it -> it.getMeta_data().getStatistics())
+        .extracting(it -> it != null && it.isSetMin_value())
+        .containsExactly(true, false);
   }
 
   /** Moves the times in a metadata file far into the future. */

@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +80,52 @@ class IcebergSinkIT extends SinkContract<IcebergCatalog> {
 
     assertThat(ids.get(1)).isEqualTo(ids.get(0)).isNotEqualTo(ids.get(2));
     assertThat(server.rows(name + "books", "v1")).hasSize(1);
+  }
+
+  @Test
+  void aFieldThatWasOptionalStaysSoForTheOlderTags() throws Exception {
+    record Maybe(String id, Optional<Integer> size) {}
+    record Sure(String id, int size) {}
+    add();
+    library.deploy(
+        "maybe",
+        (pipeline, books) ->
+            pipeline.output(
+                "books", books.map(Maybe.class, it -> new Maybe(it.id(), Optional.empty())), "id"));
+    library.publish("a", "red");
+    syncAndCompare();
+
+    library.deploy(
+        "sure",
+        (pipeline, books) ->
+            pipeline.output("books", books.map(Sure.class, it -> new Sure(it.id(), 1)), "id"));
+    for (String id : List.of("b", "c")) {
+      library.publish(id, "red");
+      syncAndCompare();
+    }
+
+    var table = server.table(name + "books");
+    assertThat(table.schema().findField("size").isOptional()).isTrue();
+    assertThat(table.currentSnapshot().parentId()).as("the last step was no reload").isNotNull();
+  }
+
+  @Test
+  void aColumnThatIsDroppedAndAddedAgainIsLoadedAgain() throws Exception {
+    record Noted(String id, Optional<String> note) {}
+    add();
+    library.deploy(
+        "noted",
+        (pipeline, books) ->
+            pipeline.output(
+                "books", books.map(Noted.class, it -> new Noted(it.id(), Optional.of("n"))), "id"));
+    library.publish("a", "red");
+    sync(false);
+
+    server.table(name + "books").updateSchema().deleteColumn("note").commit();
+    server.table(name + "books").updateSchema().addColumn("note", Types.StringType.get()).commit();
+
+    library.publish("b", "red");
+    syncAndCompare();
   }
 
   @Test
