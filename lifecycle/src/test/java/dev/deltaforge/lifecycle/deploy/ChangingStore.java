@@ -56,6 +56,7 @@ final class ChangingStore implements AutoCloseable {
   private int deployments;
   private boolean cutsOverAtOnce;
   private boolean changesOrders;
+  private List<String> reread = List.of();
 
   ChangingStore(Path folder) {
     this(folder, Store.create(new LocalStorage(folder.resolve("store")), 4));
@@ -71,6 +72,12 @@ final class ChangingStore implements AutoCloseable {
   /** Says whether each deployment goes live before the next batch. Pending batches stay pending. */
   ChangingStore cuttingOverAtOnce(boolean atOnce) {
     cutsOverAtOnce = atOnce;
+    return this;
+  }
+
+  /** Lets deployments give the input another function. */
+  ChangingStore rereading() {
+    reread = List.of("rows");
     return this;
   }
 
@@ -113,8 +120,13 @@ final class ChangingStore implements AutoCloseable {
           SOURCE.formatted(types.replace("BigDecimal", "java.math.BigDecimal"), calls, forbidden);
       Path jar = JobJars.build(folder, folder.resolve("mine.jar"), source);
       store.deployment().filter(it -> changesOrders).ifPresent(it -> recordOrderIn(calls, it));
+      Map<String, String> parameters = Map.of("deployment", "" + ++deployments);
       JobCode job =
-          Jobs.deploy(store, "Mine", List.of(jar), Map.of("deployment", "" + ++deployments));
+          reread.isEmpty()
+              ? Jobs.deploy(store, "Mine", List.of(jar), parameters)
+              : Deployer.following(store, "Mine", JobSpec.of(List.of(jar), parameters))
+                  .rereading(reread)
+                  .deployTo(store);
       if (cutsOverAtOnce && new Deployments(store).seemsToBuild()) {
         build(() -> {});
       }

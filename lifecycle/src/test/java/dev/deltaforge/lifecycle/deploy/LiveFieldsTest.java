@@ -3,6 +3,7 @@ package dev.deltaforge.lifecycle.deploy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.job.JobCode;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Only the fields of the live job say whether two records are equal, and whether a line is sound.
@@ -124,6 +126,29 @@ class LiveFieldsTest {
 
     assertThat(site.linesOf(Split.ofInput(site.store, 1, job, "rows", 0, 1))).containsExactly(LINE);
     assertThat(site.keptInput()).containsExactly("{'id':1.50,'v':'a','at':20}");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the last line was noise, so its bytes cannot be compared in other fields",
+      withExceptions = AssertionError.class)
+  void aQuarantineOutlastsADroppedFieldAfterNoise() {
+    String calls = ".readAs(Seen.class, it -> new Seen(it.id()))";
+    String seen = " record Seen(BigDecimal id) {}";
+    String first = LINE.replace("'a'", "'" + "a".repeat(300) + "'");
+    String noise = first.replace("aa", "bb");
+    site.ingest.trustFunctions();
+    site.deployUnchecked(WIDER + seen, calls);
+    site.submit(first);
+    published();
+    assumeTrue(site.submit(noise).noise() == 1);
+    quarantine();
+    site.rereading().deployUnchecked(PLAIN + seen, calls);
+    site.build(() -> {});
+
+    site.submit(noise);
+
+    assertThat(published()).isEmpty();
   }
 
   @Test

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot of an ordered input dates its deletes. */
 class SnapshotDatesTest {
@@ -94,6 +95,22 @@ class SnapshotDatesTest {
         });
     site.close();
     site = new ChangingStore(folder, Store.open(new LocalStorage(folder.resolve("store"))));
+
+    assertThatThrownBy(() -> site.submit("{'id':2,'at':6}")).hasMessageContaining("may be late");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an export writes a snapshot's date as an ordinary delete",
+      withExceptions = AssertionError.class)
+  void aDoubtOutlastsAnExport(@TempDir Path other) {
+    start("{'id':1,'at':50}", "{'id':2,'at':5}");
+    dump("{'id':1,'at':50}");
+    published();
+    List<String> exported = site.keptInput();
+    site.close();
+    site = new ChangingStore(other);
+    start(exported.toArray(String[]::new));
 
     assertThatThrownBy(() -> site.submit("{'id':2,'at':6}")).hasMessageContaining("may be late");
   }
