@@ -82,6 +82,11 @@ final class Jars {
     compile("Stock", jar, text -> text.replace("@EDITION@", edition));
   }
 
+  /** Compiles {@code com.example.Secrets}, which quotes its records. */
+  static void secrets(Path jar) throws IOException {
+    compile("Secrets", jar, UnaryOperator.identity());
+  }
+
   /** As {@link #sizes}, with an input that is ordered by size. */
   static void orderedSizes(Path jar, String fields) throws IOException {
     compile(

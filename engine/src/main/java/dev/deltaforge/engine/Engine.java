@@ -27,7 +27,6 @@ import dev.deltaforge.protocol.Verification;
 import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.OpenDrafts;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
@@ -351,20 +350,22 @@ public final class Engine {
         // In a crash loop each process gets here, so what the killed ones wrote cannot pile up.
         freeSpace(OpenDrafts::abandonAllButTheLatest);
       }
-      RunResult result =
+      RunResult computed =
           phases
               .aroundAttempts()
               .around(
                   next.start(run, batches, choice), start -> next.compute(start, inEachAttempt()));
+      RunResult result =
+          choice.isFullOnRequest()
+              ? next.withoutRemnants(store, batches, computed, phases)
+              : computed;
       Supplier<RunReport> commit = () -> next.commit(run, batches, result, startNanos);
       RunReport report =
           run.job().identity().equals(head.job())
               ? commit.get()
               : source.takeOver(run.job(), commit);
       hasPublished = true;
-      if (choice.isFullOnRequest()) {
-        forgetFailedRuns();
-      }
+
       compactionBudget.addAndGet(Compactor.budgetFor(report.bytesWritten()));
       return report;
     } catch (DeltaForgeException e) {
@@ -383,14 +384,6 @@ public final class Engine {
       throw e;
     } finally {
       run.tracker().close();
-    }
-  }
-
-  private void forgetFailedRuns() {
-    try {
-      store.storage().delete(List.of(Folders.FAILED_RUNS));
-    } catch (DeltaForgeException e) {
-      LOG.warn("{}/ may still quote deleted records. {}", Folders.FAILED_RUNS, e.getMessage());
     }
   }
 

@@ -13,6 +13,7 @@ import dev.deltaforge.engine.report.LastBatchTimes;
 import dev.deltaforge.engine.report.ShardRunner;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.NoiseReport;
+import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunPhase.Start;
@@ -209,9 +210,22 @@ public final class NextVersion implements AutoCloseable {
                 result.state(),
                 run.store().storage().freeBytes().orElse(Long.MAX_VALUE),
                 obstacles::add);
-    return obstacles.isEmpty()
-        ? result.storedAs(state)
-        : result.remarking("removed data was NOT erased: " + obstacles.get(0));
+    return result.storedAs(state).notErased(obstacles);
+  }
+
+  /**
+   * Erases what lies outside the versions' files, once nothing but the commit is left to do. A full
+   * run also repairs damage, so a failure here only goes into its reason.
+   */
+  RunResult withoutRemnants(Store store, List<Batch> batches, RunResult result, Phases phases) {
+    List<String> obstacles = new ArrayList<>();
+    try {
+      obstacles.addAll(phases.eraseRemnants(store, base));
+      obstacles.addAll(store.remnants().erase(base, base.inputVersion() + batches.size()));
+    } catch (DeltaForgeException e) {
+      obstacles.add(e.getMessage());
+    }
+    return result.notErased(obstacles);
   }
 
   private RunResult afterOutage(String file, Start start, Start full, RunPhase phases) {

@@ -18,6 +18,7 @@ import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.lifecycle.deploy.BundleSweep;
 import dev.deltaforge.lifecycle.deploy.EarlierSqlJobs;
+import dev.deltaforge.lifecycle.deploy.DeploymentRemnants;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.deploy.UndeclaredInputs;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
@@ -94,6 +95,11 @@ public final class Lifecycle implements Phases {
   @Override
   public ModeChoice foresee(JobCode job, State state, ModeChoice requested) {
     return Backfill.foresee(BackfillPlan.of(job, state), requested);
+  }
+
+  @Override
+  public List<String> eraseRemnants(Store store, Version base) {
+    return DeploymentRemnants.erase(store, base);
   }
 
   @Override

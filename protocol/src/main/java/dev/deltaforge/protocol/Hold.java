@@ -47,6 +47,17 @@ public record Hold(
     return new Hold(id, inputVersion, deployment, checks, true);
   }
 
+  public Hold withoutExamples() {
+    List<FailedCheck> bare =
+        checks.stream()
+            .map(
+                it ->
+                    new FailedCheck(
+                        it.table, it.rows, it.largest, it.digest, it.message, List.of()))
+            .toList();
+    return new Hold(id, inputVersion, deployment, bare, approved);
+  }
+
   /** Returns this hold with the id and the approval of an earlier one of the same result. */
   public Hold inPlaceOf(Hold earlier) {
     return new Hold(earlier.id, inputVersion, deployment, checks, earlier.approved);

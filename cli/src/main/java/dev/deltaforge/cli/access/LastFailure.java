@@ -7,6 +7,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.RecordAtFault;
 import dev.deltaforge.server.election.Activity.Failure;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LastFailure {
   private static final Logger LOG = LoggerFactory.getLogger(LastFailure.class);
-  private static final String PREFIX = "last-failure-";
+  private static final String PREFIX = Folders.LAST_FAILURE;
 
   private LastFailure() {}
 

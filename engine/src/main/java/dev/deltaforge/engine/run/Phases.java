@@ -49,6 +49,14 @@ public interface Phases {
     return ModeChoice.full(requested.reason());
   }
 
+  /**
+   * Erases what the phases keep of records outside a version's state, and says what has to stay. An
+   * erasing run calls it just before its commit.
+   */
+  default List<String> eraseRemnants(Store store, Version base) {
+    return List.of();
+  }
+
   /** Throws if code that the store needs to go on is damaged. */
   default void checkCodeIn(Store store) {}
 

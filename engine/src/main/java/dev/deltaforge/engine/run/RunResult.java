@@ -124,6 +124,11 @@ public final class RunResult {
     return new RunResult(kept, other, choice, totals, tasks, prelude, laterBatches);
   }
 
+  /** Returns this result with a state that may lack inherited sets, which must not be compacted. */
+  public RunResult sweptTo(State other) {
+    return new RunResult(State.EMPTY, other, choice, totals, tasks, prelude, laterBatches);
+  }
+
   /** Returns the same result, whose report also counts earlier stages. */
   public RunResult after(Prelude earlier) {
     return new RunResult(kept, state, choice, totals, tasks, earlier.then(prelude), laterBatches);
@@ -167,6 +172,13 @@ public final class RunResult {
   public RunResult remarking(String remark) {
     ModeChoice both = new ModeChoice(choice.mode(), choice.reason() + "; " + remark);
     return new RunResult(kept, state, both, totals, tasks, prelude, laterBatches);
+  }
+
+  /** Returns the same result, whose reason says why removed data outlasts it, if anything does. */
+  public RunResult notErased(List<String> obstacles) {
+    return obstacles.isEmpty()
+        ? this
+        : remarking("removed data was NOT erased: " + String.join("; ", obstacles));
   }
 
   public RunResult withState(State noted) {

@@ -24,7 +24,7 @@ import java.util.UUID;
  * published. Each try saves the list of its answer, and in further pages what that leaves out.
  */
 public record RefetchLists(Storage storage, String batchId) {
-  private static final int KEPT_DAYS = 30;
+
   private static final String ANSWER = "";
   private static final String OVERFLOW = "more.";
   private static final String FOLDER = Folders.REFETCH;
@@ -70,11 +70,7 @@ public record RefetchLists(Storage storage, String batchId) {
   private void save(String kind, Refetch refetch) {
     long today = today();
     storage.prepare(FOLDER);
-    storage.delete(
-        days().stream()
-            .filter(day -> day < today - KEPT_DAYS)
-            .map(day -> FOLDER + "/" + day)
-            .toList());
+    storage.delete(Folders.expiredRefetchLists(storage, today));
     byte[] list = WIRE.write(new Saved(refetch));
     storage.prepare(FOLDER + "/" + today);
     for (int number = 0; ; number++) {

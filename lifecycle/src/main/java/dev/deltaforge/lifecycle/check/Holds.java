@@ -201,6 +201,25 @@ public record Holds(Store store) {
         .anyMatch(it -> it.hold.deployment() == null && it.hold.inputVersion() > inputVersion);
   }
 
+  /**
+   * Takes the rows out of all holds but a waiting deployment's, and returns whether those show any.
+   *
+   * @param building as for {@link #current}
+   */
+  public boolean eraseExamples(Long building) {
+    Predicate<Entry> stays = it -> building != null && it.isOf(building);
+    Predicate<Entry> showsRows = it -> !it.hold.equals(it.hold.withoutExamples());
+    if (parse(store.knownHolds()).stream().anyMatch(showsRows.and(stays.negate()))) {
+      store.updateHolds(
+          saved ->
+              SavedJson.write(
+                  parse(saved).stream()
+                      .map(it -> stays.test(it) ? it : it.with(it.hold.withoutExamples(), it.rows))
+                      .toList()));
+    }
+    return parse(store.knownHolds()).stream().anyMatch(showsRows.and(stays));
+  }
+
   /** Makes a run. If that is held, it approves the hold and makes the run again. */
   public void approving(Runnable run) {
     try {

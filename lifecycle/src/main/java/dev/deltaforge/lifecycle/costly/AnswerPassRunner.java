@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Runs an {@link AnswerPass} as one stage, before the run's own stages. */
+/** Runs an {@link AnswerPass} as one stage, before or after the run's own stages. */
 record AnswerPassRunner(Run run, Destination destination) {
   /** Returns the state with all that the pass wrote, given the segments of its inputs by name. */
   State apply(String name, AnswerPass pass, Map<String, List<Segment>> inputs, State state) {

@@ -61,7 +61,8 @@ public final class SavedAnswers {
     AnswerImport importer = new AnswerImport(passes, users);
     State start =
         store.kept().reading(head.number(), () -> importer.addPublished(published, state));
-    start = new UnusedAnswers(passes, users).sweep(start, head, store.kept().oldest(), erases);
+    UnusedAnswers unused = new UnusedAnswers(passes, users);
+    start = unused.sweep(start, head, store.kept().oldest());
     UncommittedAnswers uncommitted =
         new UncommittedAnswers(
             store.storage(), head.number(), store.numberAfter(head.number()), run.job());
@@ -69,7 +70,8 @@ public final class SavedAnswers {
     start = withEarlierAnswers(start, importer);
     int earlier = run.irreplaceable().size();
     try {
-      return compute.apply(start);
+      RunResult result = compute.apply(start);
+      return erases ? unused.erase(result, head, published, store.kept().oldest()) : result;
     } catch (RuntimeException | Error e) {
       List<Addition> own = run.irreplaceable().subList(earlier, run.irreplaceable().size());
       uncommitted.keep(own);
@@ -87,6 +89,13 @@ public final class SavedAnswers {
       long head = store.head().number();
       new UncommittedAnswers(store.storage(), head, store.numberAfter(head), job).keep(answers);
     }
+  }
+
+  /** Returns the folders in which failed runs and builds have left answers. */
+  public static List<String> uncommittedFolders(Store store, Version head) {
+    return UncommittedFolder.list(store.storage(), head.number(), List.of()).stream()
+        .map(UncommittedFolder::path)
+        .toList();
   }
 
   /** A run may discard a result and compute again, as when a batch overtakes a quarantine. */

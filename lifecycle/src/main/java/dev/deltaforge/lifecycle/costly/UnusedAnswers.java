@@ -3,6 +3,7 @@ package dev.deltaforge.lifecycle.costly;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.costly.AnswerLookup;
+import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.errors.DamagedFileException;
@@ -39,8 +40,7 @@ record UnusedAnswers(AnswerPassRunner passes, Map<String, List<AnswerLookup<?>>>
   /** No version from {@code since} on has used the set's marked answers. */
   record PendingSweep(String set, long since) {}
 
-  /** If {@code erases}, it does not wait for more answers to become unused. */
-  State sweep(State start, Version head, long oldestKept, boolean erases) {
+  State sweep(State start, Version head, long oldestKept) {
     if (!head.job().equals(passes.run().job().identity())) {
       // Another job's versions may use marked answers, without this state's marks being removed.
       return PENDING_SWEEPS.savedIn(start, List.of());
@@ -51,14 +51,11 @@ record UnusedAnswers(AnswerPassRunner passes, Map<String, List<AnswerLookup<?>>>
     for (String set : AnswerSets.in(start)) {
       Optional<PendingSweep> pending = before.stream().filter(it -> it.set.equals(set)).findAny();
       try {
-        if (erases && head.number() <= oldestKept) {
-          state =
-              users.containsKey(set) ? deleteMarked(set, mark(set, state)) : without(set, state);
-        } else if (pending.isPresent() && pending.get().since <= oldestKept) {
+        if (pending.isPresent() && pending.get().since <= oldestKept) {
           state = users.containsKey(set) ? deleteMarked(set, state) : without(set, state);
         } else if (pending.isPresent()) {
           after.add(pending.get());
-        } else if (!users.containsKey(set) || erases || isWorthMarking(set, state)) {
+        } else if (!users.containsKey(set) || isWorthMarking(set, state)) {
           state = users.containsKey(set) ? mark(set, state) : state;
           after.add(new PendingSweep(set, head.number()));
         }
@@ -72,9 +69,74 @@ record UnusedAnswers(AnswerPassRunner passes, Map<String, List<AnswerLookup<?>>>
     return PENDING_SWEEPS.savedIn(state, after);
   }
 
+  /**
+   * Follows an erasing run, and deletes the answers that neither it nor {@code head} uses. While an
+   * older version is kept, it only marks them, and says so.
+   *
+   * @param published the state of {@code head}
+   */
+  RunResult erase(RunResult result, Version head, State published, long oldestKept) {
+    boolean isSameJob = head.job().equals(passes.run().job().identity());
+    State state = result.state();
+    List<PendingSweep> pending = new ArrayList<>();
+    long left = 0;
+    for (String set : AnswerSets.in(state)) {
+      Optional<State> marked =
+          isSameJob ? markUnusedInBoth(set, state, published) : Optional.empty();
+      if (marked.isEmpty()) {
+        left += state.digest(set).rows() - usedOf(set, state);
+      } else if (head.number() <= oldestKept) {
+        state = users.containsKey(set) ? deleteMarked(set, marked.get()) : without(set, state);
+      } else {
+        state = marked.get();
+        left += state.digest(users.containsKey(set) ? AnswerSets.unused(set) : set).rows();
+        pending.add(new PendingSweep(set, head.number()));
+      }
+    }
+    return result
+        .sweptTo(PENDING_SWEEPS.savedIn(state, pending))
+        .notErased(
+            left <= 0
+                ? List.of()
+                : List.of(
+                    "%,d unused answers stay until this is repeated after `clean --keep 1`"
+                        .formatted(left)));
+  }
+
+  /** Returns nothing if the published counts of uses are damaged. */
+  private Optional<State> markUnusedInBoth(String set, State state, State published) {
+    if (!users.containsKey(set)) {
+      return Optional.of(state);
+    }
+    Map<String, List<Segment>> inputs = inputs(set, set, state);
+    List<String> uses = new ArrayList<>(usesOf(set));
+    for (String own : usesOf(set)) {
+      uses.add("published " + own);
+      inputs.put("published " + own, published.segments(own));
+    }
+    try {
+      return Optional.of(
+          passes.apply(
+              "mark unused answers", new Mark(AnswerSets.unused(set), uses), inputs, state));
+    } catch (DamagedFileException e) {
+      if (!Folders.isDerived(e.path())) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Of several operators with one set, it counts only the one that uses most. */
+  private long usedOf(String set, State state) {
+    return users.getOrDefault(set, List.of()).stream()
+        .mapToLong(it -> state.digest(it.set()).rows())
+        .max()
+        .orElse(0);
+  }
+
   private boolean isWorthMarking(String set, State state) {
     long all = state.digest(set).rows();
-    long used = usesOf(set).stream().mapToLong(it -> state.digest(it).rows()).max().orElseThrow();
+    long used = usedOf(set, state);
     return all > used && (all - used) * WORTH_MARKING >= all;
   }
 

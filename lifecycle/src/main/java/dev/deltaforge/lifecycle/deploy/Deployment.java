@@ -315,6 +315,15 @@ record Deployment(
     return all.get(0).with(all.get(0).rollout.following(List.copyOf(all.subList(1, all.size()))));
   }
 
+  /** Returns whether the failure of this deployment or of an earlier one may quote a record. */
+  boolean mayQuoteRecords() {
+    return !equals(withEach(Deployment::withoutQuotes));
+  }
+
+  Deployment withoutQuotes() {
+    return rollout.failure == null ? this : with(rollout.failedWith(rollout.failure.erased()));
+  }
+
   /** Says how its class, jars and parameters differ from an earlier one's. It loads no job. */
   String changeFrom(Deployment earlier) {
     String before = earlier.identityWithoutPlan();
@@ -340,7 +349,7 @@ record Deployment(
     return JSON.valueToTree(this).toString().getBytes(StandardCharsets.UTF_8);
   }
 
-  private static Deployment parse(byte[] json) {
+  static Deployment parse(byte[] json) {
     Map.Entry<byte[], Deployment> last = lastParsed;
     if (last != null && Arrays.equals(last.getKey(), json)) {
       return last.getValue();

@@ -85,6 +85,13 @@ public record DeploymentReport(
       records = Objects.requireNonNullElse(records, List.of());
     }
 
+    /** Returns it without the text and the records, which may quote what has been deleted. */
+    Failure erased() {
+      return code == ErrorCode.CANCELLED
+          ? this
+          : new Failure(at, code, "A full run has erased the reason.", List.of());
+    }
+
     public static Failure of(DeltaForgeException cause) {
       String message = ONLY_TRUE_OF_A_RUN.matcher(cause.getMessage()).replaceAll("");
       return new Failure(

@@ -554,7 +554,7 @@ public record Deployments(Store store) {
     }
   }
 
-  private void update(UnaryOperator<Deployment> change) {
+  void update(UnaryOperator<Deployment> change) {
     Optional<Deployment> newest;
     do {
       newest = Deployment.of(store);

@@ -558,6 +558,11 @@ public final class Store implements AutoCloseable {
     return damagedBodies;
   }
 
+  /** Returns the way to erase what lies outside the versions' files. */
+  public Remnants remnants() {
+    return new Remnants(storage, logs, clock);
+  }
+
   /** Returns the way to keep the versions that markers need. */
   public KeptBases bases() {
     return new KeptBases(storage, logs, clock);

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -111,12 +113,36 @@ public final class UploadSweep {
 
   /** Returns whether an upload that began in this span of milliseconds may still be accepted. */
   public static boolean anyUnderWay(Storage storage, BatchLog batches, long from, long to) {
-    Set<String> uploads = new HashSet<>(uploadsIn(storage));
+    return !unaccepted(storage, batches, from, to, (pack, members) -> true).isEmpty();
+  }
+
+  /**
+   * Returns the uploads from before this time that no batch names, and the packs that lack a
+   * member.
+   */
+  public static List<String> unacceptedBefore(Storage storage, BatchLog batches, Instant time) {
+    return unaccepted(
+        storage,
+        batches,
+        0,
+        time.toEpochMilli(),
+        (pack, members) -> members == PackName.of(pack).orElseThrow().members());
+  }
+
+  private static List<String> unaccepted(
+      Storage storage,
+      BatchLog batches,
+      long from,
+      long to,
+      BiPredicate<String, Integer> isPackAccepted) {
+    Set<String> uploads = new TreeSet<>(uploadsIn(storage));
+    Map<String, Integer> members = new HashMap<>();
     for (BatchEntry entry : batches.entries().values()) {
       uploads.removeAll(entry.uploads());
-      uploads.removeAll(entry.packs().keySet());
+      entry.packs().forEach((pack, count) -> members.merge(pack, count, Integer::sum));
     }
-    return uploads.stream().mapToLong(UploadSweep::numberOf).anyMatch(it -> from <= it && it <= to);
+    uploads.removeIf(it -> members.containsKey(it) && isPackAccepted.test(it, members.get(it)));
+    return uploads.stream().filter(it -> from <= numberOf(it) && numberOf(it) <= to).toList();
   }
 
   private void look() {

@@ -36,6 +36,9 @@ public final class Folders {
   /** Why the latest runs on a server failed. Only notes, but they may quote records. */
   public static final String FAILED_RUNS = "failed-runs";
 
+  /** Starts the name of a file that says the same of the last run without a server. */
+  public static final String LAST_FAILURE = "last-failure-";
+
   /** Which workers run each shard of a small run. Only a hint, which no backup has. */
   public static final String PAIRS = "pairs";
 
@@ -54,7 +57,17 @@ public final class Folders {
   /** The random part always has 13 digits, so a name such as {@code 2024-old} is not ours. */
   private static final Pattern UNIQUE_NAME = Pattern.compile("([0-9]{1,18})-[12][0-9a-z]{12}");
 
+  private static final int REFETCH_DAYS = 30;
+
   private Folders() {}
+
+  /** Returns the folders of {@link #REFETCH} that are too old on this day since the epoch. */
+  public static List<String> expiredRefetchLists(Storage storage, long today) {
+    return storage.list(REFETCH).stream()
+        .filter(day -> day.matches("\\d{5}") && Long.parseLong(day) < today - REFETCH_DAYS)
+        .map(day -> REFETCH + "/" + day)
+        .toList();
+  }
 
   /** Returns whether the loss of this file would cost only a full run. */
   public static boolean isDerived(String path) {

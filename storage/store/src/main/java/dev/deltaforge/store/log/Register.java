@@ -2,12 +2,15 @@ package dev.deltaforge.store.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.errors.Damage;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 
 /** A small record that processes change one at a time: a log whose last entry is its value. */
 public final class Register<T> {
@@ -106,6 +109,28 @@ public final class Register<T> {
   /** Commits the same value in this release's format, unless it is in that. */
   public void raiseFormat() {
     commit(same -> same, (before, after) -> before.format == EntryFile.FORMAT);
+  }
+
+  /**
+   * Drops the entries before the newest if any has such a value, or cannot be read. That takes up
+   * to an epoch of commits that change nothing.
+   */
+  public void dropEarlierIf(Predicate<T> isUnwanted) {
+    long newest = number();
+    if (LongStream.range(log.first(), newest).anyMatch(it -> mayHave(it, isUnwanted))) {
+      while (log.firstSpared(number()) < newest) {
+        commit(same -> same, (before, after) -> log.firstSpared(before.number) >= newest);
+      }
+      log.dropBefore(number());
+    }
+  }
+
+  private boolean mayHave(long number, Predicate<T> isUnwanted) {
+    return Damage.unlessDamaged(
+            () ->
+                log.read(number, entry -> isUnwanted.test(SavedJson.read(entry.summary(), type)))
+                    .orElse(false))
+        .orElse(true);
   }
 
   private synchronized T commit(UnaryOperator<T> change, BiPredicate<Held<T>, T> isNoChange) {

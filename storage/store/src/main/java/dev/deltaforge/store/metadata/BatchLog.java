@@ -302,9 +302,16 @@ public final class BatchLog implements AutoCloseable {
     return tail.advanceTo(log.knownHead()).getValue().basisFence();
   }
 
+  /** Fills the epoch of a slot, so that clean-up can drop it once its batches are published. */
+  public void endEpochOf(long slot) {
+    while (log.firstSpared(log.head()) <= slot) {
+      committer.appendUnchanged();
+    }
+  }
+
   /** Returns once no earlier release can accept a batch. */
   void raiseFormat() {
-    committer.raiseFormat();
+    committer.appendUnchanged();
   }
 
   /** Deletes the entries whose ids are in the confirmed {@code archived}. */

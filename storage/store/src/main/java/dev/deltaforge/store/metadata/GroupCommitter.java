@@ -117,7 +117,7 @@ final class GroupCommitter {
   }
 
   /** Returns once the log has one more entry of this release, which changes nothing. */
-  void raiseFormat() {
+  void appendUnchanged() {
     appendInTurn(before -> Optional.of(before.next(before.uploadFence())));
   }
 
