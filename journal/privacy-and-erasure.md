@@ -9,7 +9,7 @@ One mode, that of the store's directory, decides. It is set before the first dat
 | option | why not |
 | --- | --- |
 | A mode for each file | Every writer would need to know the store's group, on each kind of storage. |
-| Leave an existing folder's mode alone | `mkdir backup` before `backup` is the usual case. Only 770 passes for a decision, so `--group` needs no stored setting. |
+| Leave an existing folder's mode alone | `mkdir backup` before `backup` is the usual case. Only 770 passes for a decision, and becomes 750 once the inbox has it, so `--group` needs no stored setting. |
 | Always require a token, kept in the store | It would end a bare `curl` on Linux, which does tell a connection's user. |
 
 ## Erasing
@@ -26,3 +26,19 @@ Removed bytes lay in four places: uncancelled rows of segments, dead parts of sh
 | Take dropped fields out | That changes fingerprints, which markers and quarantines name. |
 
 **Cost.** Such a run copies the kept input once, unless no file of it has changed since a first load or the last erasure.
+
+## Outside the versions
+
+Trials then found erased records in holds, in failed deployments, in quarantines' reasons, and among answers that no state names. Or a build kept them, and nothing said so.
+
+| option | verdict |
+| --- | --- |
+| Move all such text out of the logs, into one folder | It would need a write before each commit, and a place in backups. The stores that exist would still have to be scrubbed, and a quarantine's keys must be in the batch log. |
+| Overwrite old entries | A bucket replaces nothing, and a slot that is empty for a moment can be filled by a late writer. |
+| Take the text out of the newest entry, and fill the epoch with entries that change nothing | Chosen. The logs' own rule then drops the epoch, on every storage, and nothing new is stored. It costs up to 32 commits a log, and only if that log has quoted something. |
+| End builds, pins and unfinished uploads | A full run is also a repair, and must not break other people's work. They are reported. |
+| Sweep the answers before the run, as before | The run then imports a failed run's answers, also those of deleted records. A sweep after the import would delete those of pending records. So it follows the run, and spares what the version before uses. |
+
+`RandomErasureTest` plants a secret by each route, checks that its search finds it, and erases.
+
+**Open.** The version log names some keys: hot ones, a step's dearest, and the key at which the sample for the determinism check stands. An expired entry stays until its epoch of 32 ends. That log has no entry that changes nothing, so it cannot be filled. A report would have to come with nearly every run, since nobody knows whether a group's key is of a deleted record. The way out is to keep these keys in a Z-set. `RandomErasureTest.theVersionLogNamesNoErasedKey` is expected to fail.

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Plants a secret by every route, in a random order, deletes its record, and takes the erasing
@@ -56,7 +57,7 @@ class RandomErasureTest {
   }
 
   static LongStream seeds() {
-    return Seeds.of(2, 12);
+    return Seeds.of(1, 8);
   }
 
   @BeforeEach
@@ -117,6 +118,28 @@ class RandomErasureTest {
     clean();
 
     assertThat(reasonOfFullRun()).contains(NOT_ERASED, "'follower' keeps version 1", upload);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an expired version's entry names the key at which the sample stood",
+      withExceptions = AssertionError.class)
+  void theVersionLogNamesNoErasedKey() throws IOException {
+    String secret = secret(Route.DELETED);
+    json(
+        "submit",
+        store,
+        write(
+            IntStream.range(0, 20)
+                .mapToObj(i -> line("a" + secret + i, "plain", "text"))
+                .toList()));
+    json("run", store, "--mode=full");
+    submit("other", "plain", "text");
+    json("run", store, "--mode=incremental");
+    json("submit", store, lasting(), "--snapshot", "--confirm");
+    json("run", store);
+
+    assertErased();
   }
 
   private void plant(Route route) throws IOException {

@@ -157,8 +157,7 @@ class RandomLostFilesTest {
     assertThat(without(found.quarantined, isInDoubt))
         .isEqualTo(without(wanted.quarantined, isInDoubt));
     assertThat(without(found.later, isInDoubt)).isEqualTo(without(wanted.later, isInDoubt));
-    // No file holds more than one batch has changed, or the first, which the backup has.
-    assertThat(listed.size()).isLessThan(2 * KEYS);
+    assertThat(listed).as("no way out is to list all").hasSizeLessThan(2 * KEYS);
   }
 
   private static Map<String, String> without(Map<String, String> all, Predicate<String> isLeftOut) {

@@ -14,6 +14,7 @@ import dev.deltaforge.store.model.State;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairCommandTest {
   @TempDir Path folder;
@@ -83,20 +86,7 @@ class RepairCommandTest {
     publish(50, 60);
     List<String> files =
         newest().blobs().values().stream().flatMap(List::stream).map(BlobFile::file).toList();
-    // Compaction takes their keys to other files.
-    Path small = folder.resolve("small.jsonl");
-    for (int i = 0; holdKeys(files); i++) {
-      assertThat(i).isLessThan(200);
-      String lines = "{\"url\":\"https://b.com/%d\",\"html\":\"%s\"}";
-      int round = i;
-      Files.write(
-          small, IntStream.range(0, 60).mapToObj(it -> lines.formatted(it, round)).toList());
-      json("submit", store, small);
-      json("run", store, "--mode=incremental");
-    }
-    for (String file : files) {
-      Files.deleteIfExists(store.resolve(file));
-    }
+    loseOnlyBodiesIn(files);
 
     Cli.Result repair = run("repair", store, "--from", backup, "--out", folder, "--json");
 
@@ -112,6 +102,64 @@ class RepairCommandTest {
   }
 
   @Test
+  void aQuarantinedRecordWhoseBodyIsLostIsListed() throws IOException {
+    // Other quarantines have the rows of that set compacted.
+    json("quarantine", store, "https://a.com/0");
+    json("run", store, "--mode=incremental");
+    String file = newest().blobFiles("input/crawl/quarantined").get(0).file();
+    for (int i = 1; holdKeys(List.of(file)); i++) {
+      json("quarantine", store, "https://a.com/" + i);
+      json("run", store, "--mode=incremental");
+    }
+    Files.delete(store.resolve(file));
+
+    assertThat(run("repair", store, "--out", folder).out()).contains("Send or delete 1 records");
+    assertThat(folder.resolve("lost-keys.crawl.jsonl")).hasContent("{\"url\":\"https://a.com/0\"}");
+  }
+
+  @Test
+  void halfAFileIsNotFetched() throws IOException {
+    json("submit", store, pages(50, 60));
+    Path later = folder.resolve("later");
+    json("backup", store, later);
+    List<Path> uploads = Folders.bySize(store.resolve("uploads"));
+    Path file = store.relativize(uploads.get(uploads.size() - 1));
+    byte[] whole = Files.readAllBytes(store.resolve(file));
+    Files.createDirectories(backup.resolve(file).getParent());
+    Files.write(backup.resolve(file), Arrays.copyOf(whole, whole.length / 2));
+    Files.delete(store.resolve(file));
+
+    assertThat(run("repair", store, "--from", backup).out()).contains("Still lost: 1");
+    json("repair", store, "--from", backup, "--from", later);
+    assertThat(store.resolve(file)).hasBinaryContent(whole);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"versions", "batches"})
+  void aLogEntryIsFetchedOnlyIfItIsTheStoresOwn(String log) throws IOException {
+    for (int i = 50; i < 53; i++) {
+      publish(i, i + 1);
+      json("submit", backup, pages(i + 10, i + 11));
+      json("run", backup);
+    }
+    Files.delete(store.resolve("logs/%s/0/1".formatted(log)));
+    assertThat(json("repair", store, "--from", backup).get("fetched")).hasSize(1);
+    json("backup", store, folder.resolve("next"));
+
+    Files.delete(store.resolve("logs/%s/0/2".formatted(log)));
+    assertThat(run("repair", store, "--from", backup).out())
+        .contains("Files fetched: 0. Still lost: 1");
+  }
+
+  @Test
+  void aCopyFromABucketIsToldFromNoStore() throws IOException {
+    Path copy = folder.resolve("downloaded");
+    Files.createFile(Files.createDirectories(copy.resolve("logs")).resolve("home"));
+
+    run("repair", store, "--from", copy).failed(2, "copy it back to a bucket");
+  }
+
+  @Test
   void aLostPendingBatchNeedsARestore() throws IOException {
     json("submit", store, pages(50, 60));
     for (Path file : Folders.files(store.resolve("uploads"))) {
@@ -119,6 +167,23 @@ class RepairCommandTest {
     }
 
     assertThat(run("repair", store, "--from", backup).out()).contains("restore --salvage");
+  }
+
+  private void loseOnlyBodiesIn(List<String> files) throws IOException {
+    // Compaction takes their keys to other files.
+    Path small = folder.resolve("small.jsonl");
+    for (int i = 0; holdKeys(files); i++) {
+      assertThat(i).isLessThan(200);
+      String lines = "{\"url\":\"https://b.com/%d\",\"html\":\"%s\"}";
+      int round = i;
+      Files.write(
+          small, IntStream.range(0, 60).mapToObj(it -> lines.formatted(it, round)).toList());
+      json("submit", store, small);
+      json("run", store, "--mode=incremental");
+    }
+    for (String file : files) {
+      Files.deleteIfExists(store.resolve(file));
+    }
   }
 
   private void init(Path place) {

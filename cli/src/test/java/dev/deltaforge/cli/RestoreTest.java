@@ -155,6 +155,35 @@ class RestoreTest {
   }
 
   @Test
+  void aSalvageWritesDeletesAndTheRecordsAfterALostFile() throws IOException {
+    shop.backUp();
+    json(
+        "submit",
+        shop.old,
+        Files.writeString(folder.resolve("delete.jsonl"), "{\"id\": \"a\", \"deleted\": true}"));
+    json("run", shop.old, "--mode=incremental");
+    List<Path> earlier = Folders.files(shop.old.resolve("input"));
+    shop.submit(shop.old, "lost", "d e f g");
+    json("run", shop.old, "--mode=incremental");
+    List<Path> lost = new ArrayList<>(Folders.files(shop.old.resolve("input")));
+    lost.removeAll(earlier);
+    shop.submit(shop.old, "later", "h i j k");
+    json("run", shop.old, "--mode=incremental");
+    for (Path file : lost) {
+      Files.delete(file);
+    }
+
+    JsonNode records = shop.salvage("--take-over").at("/records/0");
+    json("submit", shop.restored, records.get("file").asText());
+
+    assertThat(colours()).isEqualTo("b=null c=null h=null i=null j=null k=null");
+    assertThat(Folders.rows(Path.of(records.get("lost_keys").asText())))
+        .map(it -> it.get("id").asText())
+        .containsExactlyInAnyOrder("d", "e", "f", "g");
+    assertThat(records.get("doubtful_partitions")).isEmpty();
+  }
+
+  @Test
   void aSalvagedBatchKeepsItsDeletesAndItsOrder() throws IOException {
     shop = new Shop(folder.resolve("ordered"), Shop::deployOrdered);
     shop.backUp();

@@ -36,6 +36,20 @@ class PrivacyTest {
   }
 
   @Test
+  void theFolderThatAnEarlierReleaseSharedIsNarrowed() throws IOException {
+    Store.create(at("store"), 1).close();
+    Files.setAttribute(folder.resolve("store"), "unix:mode", 02770);
+    Files.setAttribute(folder.resolve("store/inbox"), "unix:mode", 02770);
+
+    Privacy.narrow(at("store"));
+    // As in a repeated restore.
+    Privacy.protect(at("store"));
+
+    assertThat(modeOf("store")).isEqualTo("rwxr-x---");
+    assertThat(modeOf("store/inbox")).isEqualTo("rwxrwx---");
+  }
+
+  @Test
   void anUnknownGroupAndAFolderOfAllUsersAreRefused() throws IOException {
     assertThatThrownBy(() -> Privacy.shareWith("no-such-group", at("store")))
         .hasMessageContaining("no-such-group");
