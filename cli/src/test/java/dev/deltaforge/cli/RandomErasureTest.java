@@ -4,6 +4,7 @@ import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +40,8 @@ class RandomErasureTest {
   private Random random = new Random(0);
   private final Map<String, Route> planted = new LinkedHashMap<>();
   private int names;
+  private int rereads;
+  private String liveLabel = "first";
 
   private enum Route {
     DELETED,
@@ -53,7 +56,11 @@ class RandomErasureTest {
     QUARANTINED_WITH_A_REASON,
     FAILED_A_DEPLOYMENT,
     PREVIEWED_AND_CANCELLED,
-    ANSWERED_UNDER_AN_EARLIER_LABEL
+    ANSWERED_UNDER_AN_EARLIER_LABEL,
+    NOISE_AFTER_A_DELETE,
+    NOISE_AFTER_A_ROLLBACK,
+    NOISE_BEFORE_A_REDACTION,
+    KEY_AFTER_A_REREAD
   }
 
   static LongStream seeds() {
@@ -65,7 +72,7 @@ class RandomErasureTest {
     store = folder.resolve("store");
     Jars.secrets(jar = folder.resolve("secrets.jar"));
     json("init", store, "--pipeline=com.example.Secrets", "--jar", jar, "--partitions=2");
-    json("submit", store, lasting());
+    json("submit", store, "--input=notes", lasting());
     json("run", store);
   }
 
@@ -129,6 +136,7 @@ class RandomErasureTest {
     json(
         "submit",
         store,
+        "--input=notes",
         write(
             IntStream.range(0, 20)
                 .mapToObj(i -> line("a" + secret + i, "plain", "text"))
@@ -136,7 +144,7 @@ class RandomErasureTest {
     json("run", store, "--mode=full");
     submit("other", "plain", "text");
     json("run", store, "--mode=incremental");
-    json("submit", store, lasting(), "--snapshot", "--confirm");
+    json("submit", store, "--input=notes", lasting(), "--snapshot", "--confirm");
     json("run", store);
 
     assertErased();
@@ -167,7 +175,7 @@ class RandomErasureTest {
       }
       case QUARANTINED_WITH_A_REASON -> {
         publish(id, "plain", "text");
-        json("quarantine", store, id, "--reason", secret);
+        json("quarantine", store, "--input=notes", id, "--reason", secret);
         json("run", store);
       }
       case FAILED_A_DEPLOYMENT -> {
@@ -182,14 +190,36 @@ class RandomErasureTest {
       case ANSWERED_UNDER_AN_EARLIER_LABEL -> {
         publish(id, "plain", secret);
         deploy(label, "--wait").succeeded();
+        liveLabel = label;
+      }
+      case NOISE_AFTER_A_DELETE, NOISE_AFTER_A_ROLLBACK, NOISE_BEFORE_A_REDACTION -> {
+        fetch(id, secret);
+        json("run", store);
+        assertThat(fetch(id, "again").path("noise").asInt()).isOne();
+      }
+      case KEY_AFTER_A_REREAD -> {
+        rereads++;
+        deploy(liveLabel, "--reread=pages", "--wait").succeeded();
+        fetch(secret, "text");
+        json("run", store);
       }
     }
     assertThat(Unpacked.filesWith(secret, store)).as("the search finds %s", route).isNotEmpty();
     switch (route) {
       case REDACTED_IN_A_LARGE_RECORD -> publish(id, "plain", around(id));
-      case LEFT_OUT_OF_A_SNAPSHOT -> json("submit", store, lasting(), "--snapshot", "--confirm");
-      case ROLLED_BACK ->
-          json("rollback", store, "--to", json("status", store).get("version").asLong() - 1);
+      case LEFT_OUT_OF_A_SNAPSHOT ->
+          json("submit", store, "--input=notes", lasting(), "--snapshot", "--confirm");
+      case ROLLED_BACK -> rollBack();
+      case NOISE_AFTER_A_DELETE -> {
+        json("submit", store, "--input=pages", deleteOf(id));
+        fetch(id, "clean");
+      }
+      case NOISE_AFTER_A_ROLLBACK -> {
+        rollBack();
+        fetch(id, "clean");
+      }
+      case NOISE_BEFORE_A_REDACTION -> fetch(id, "clean", "--exact");
+      case KEY_AFTER_A_REREAD -> json("submit", store, "--input=pages", deleteOf(secret));
       default -> delete(id);
     }
     json("run", store);
@@ -234,7 +264,15 @@ class RandomErasureTest {
   private Cli.Result deploy(String label, Object... options) {
     return run(
         Stream.concat(
-                Stream.of("deploy", store, "--jar", jar, "--param", "label=" + label),
+                Stream.of(
+                    "deploy",
+                    store,
+                    "--jar",
+                    jar,
+                    "--param",
+                    "label=" + label,
+                    "--param",
+                    "extra=" + rereads),
                 Stream.of(options))
             .toArray());
   }
@@ -245,12 +283,27 @@ class RandomErasureTest {
   }
 
   private void submit(String id, String kind, String text) throws IOException {
-    json("submit", store, write(List.of(line(id, kind, text))));
+    json("submit", store, "--input=notes", write(List.of(line(id, kind, text))));
+  }
+
+  private JsonNode fetch(String id, String text, Object... options) throws IOException {
+    Path page = write(List.of(line(id, "page", text + around("page"))));
+    return json(
+        Stream.concat(Stream.of("submit", store, "--input=pages", page), Stream.of(options))
+            .toArray());
+  }
+
+  private void rollBack() {
+    json("rollback", store, "--confirm", "--to", json("status", store).get("version").asLong() - 1);
   }
 
   private void delete(String id) throws IOException {
-    json("submit", store, write(List.of("{\"id\": \"%s\", \"deleted\": true}".formatted(id))));
+    json("submit", store, "--input=notes", deleteOf(id));
     json("run", store);
+  }
+
+  private Path deleteOf(String id) throws IOException {
+    return write(List.of("{\"id\": \"%s\", \"deleted\": true}".formatted(id)));
   }
 
   private Path lasting() throws IOException {

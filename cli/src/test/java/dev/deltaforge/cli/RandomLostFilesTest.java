@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -286,7 +287,10 @@ class RandomLostFilesTest {
 
   private static String line(String key, String text, Integer seen) {
     return "{\"id\": \"%s\", \"seen\": %s, %s}"
-        .formatted(key, seen, text == null ? "\"deleted\": true" : "\"text\": \"" + text + "\"");
+        .formatted(
+            key,
+            seen == null ? null : "\"" + Instant.ofEpochSecond(seen) + "\"",
+            text == null ? "\"deleted\": true" : "\"text\": \"" + text + "\"");
   }
 
   private Path write(List<String> lines) throws IOException {

@@ -205,6 +205,21 @@ class RestoreTest {
   }
 
   @Test
+  void aSalvageListsADeleteThatOnlyASnapshotsCounterDates() throws IOException {
+    shop = new Shop(folder.resolve("ordered"), Shop::deployOrdered);
+    shop.backUp();
+    shop.publish("snapshot", "a b", "--snapshot");
+    shop.submit(shop.old, "pending", "d");
+    Folders.damage(shop.old.resolve("uploads"));
+
+    JsonNode records = shop.salvage().at("/records/0");
+
+    assertThat(Path.of(records.get("lost_keys").asText())).hasContent("{\"id\":\"c\"}");
+    assertThat(Files.readAllLines(Path.of(records.get("file").asText())))
+        .contains("{\"id\":\"c\",\"deleted\":true,\"size\":null}");
+  }
+
+  @Test
   void withoutItsNewerIdsTheOldStoreGivesItsPendingBatchesButNoSeal() throws IOException {
     shop.backUp();
     for (int i = 0; i < 40; i++) {

@@ -7,6 +7,7 @@ import dev.deltaforge.store.log.LogStore;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.BatchEntry;
 import dev.deltaforge.store.metadata.StoreLogs;
+import dev.deltaforge.store.metadata.VersionLog;
 import dev.deltaforge.store.model.Version;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -50,10 +51,15 @@ record SharedEntries(Storage storage, StoreLogs logs, Storage backup, StoreLogs 
 
   /** A batch is known by a version that both have, or by the random name of its upload. */
   private boolean hasBatchesOf(BatchEntry entry) {
-    Version published = backupLogs.versions().head();
-    boolean sharesVersion =
-        hasVersion(published.number(), backupLogs.versions().countBetween(0, published.number()));
-    return (sharesVersion && entry.acceptedBefore() < published.inputVersion())
+    VersionLog theirs = backupLogs.versions();
+    long shared = theirs.head().number();
+    while (!hasVersion(shared, theirs.countBetween(0, shared))) {
+      shared = theirs.before(shared);
+    }
+    return theirs
+            .version(shared)
+            .filter(it -> entry.acceptedBefore() < it.inputVersion())
+            .isPresent()
         || entry.receipts().stream().anyMatch(it -> storage.stamp(it.upload()).isPresent());
   }
 

@@ -48,8 +48,8 @@ public final class LocalStorage implements FolderStorage {
 
   public LocalStorage(Path root) {
     this.root = LocalPaths.absolute(root);
-    this.trash = new Trash(this.root.resolve(".trash"));
     this.ownership = new Ownership(this.root);
+    this.trash = new Trash(this.root.resolve(".trash"), ownership);
   }
 
   @Override

@@ -165,13 +165,18 @@ final class Ownership {
             .formatted(folder, problem));
   }
 
-  /** Gives a new file or folder to the store's user, if this process is root, and to no group. */
-  void bequeath(Path made) throws IOException {
+  /** Undoes a wide umask for a new file or folder, if a group may only read the store. */
+  void closeToGroup(Path made) throws IOException {
     if (isReadByGroup
         && !made.startsWith(root.resolve(Folders.INBOX))
         && (modeOf(made) & OTHERS_WRITE) != 0) {
       Files.setAttribute(made, "unix:mode", modeOf(made) & 07777 & ~OTHERS_WRITE);
     }
+  }
+
+  /** Gives a new file or folder to the store's user, if this process is root, and to no group. */
+  void bequeath(Path made) throws IOException {
+    closeToGroup(made);
     for (Map.Entry<String, Object> id : heir.entrySet()) {
       try {
         Files.setAttribute(made, "unix:" + id.getKey(), id.getValue(), NOFOLLOW_LINKS);

@@ -24,7 +24,7 @@ import java.util.regex.Pattern;
  * meanwhile, and what somebody else has put in the trash folder stays. That matters because an
  * export may go to any directory.
  */
-record Trash(Path folder) {
+record Trash(Path folder, Ownership ownership) {
   static final Runnable UNCHECKED = () -> {};
 
   private static final Pattern OURS = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
@@ -172,9 +172,12 @@ record Trash(Path folder) {
     }
     String name = UUID.randomUUID().toString();
     // Without its parents, since the path of a store that has been moved away must stay free.
-    var unused = folder.toFile().mkdir();
+    boolean isNew = folder.toFile().mkdir();
     try (OpenFolder trash = reach(folder)) {
       if (trash != null) {
+        if (isNew) {
+          ownership.closeToGroup(folder);
+        }
         parent.move(doomed, trash, Path.of(name));
         return Optional.empty();
       }

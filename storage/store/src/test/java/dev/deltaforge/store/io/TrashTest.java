@@ -28,7 +28,7 @@ class TrashTest {
   void nothingBehindTheLinkIsDeleted() throws IOException {
     swap();
 
-    new Trash(folder.resolve("store/.trash"))
+    new Trash(folder.resolve("store/.trash"), new Ownership(folder.resolve("store")))
         .delete(List.of(draft.resolve("a/b"), draft.resolve("a")), () -> {});
 
     assertThat(victim).exists();
