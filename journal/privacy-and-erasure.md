@@ -41,4 +41,4 @@ Trials then found erased records in holds, in failed deployments, in quarantines
 
 `RandomErasureTest` plants a secret by each route, checks that its search finds it, and erases.
 
-**Open.** The version log names some keys: hot ones, a step's dearest, and the key at which the sample for the determinism check stands. An expired entry stays until its epoch of 32 ends. That log has no entry that changes nothing, so it cannot be filled. A report would have to come with nearly every run, since nobody knows whether a group's key is of a deleted record. The way out is to keep these keys in a Z-set. `RandomErasureTest.theVersionLogNamesNoErasedKey` is expected to fail.
+**Open.** An expired version's entry stays until its epoch of 32 ends. That log has no entry that changes nothing, so it cannot be filled. The random test found a deleted key there, at which the sample of the determinism check had stood. The sample now keeps only as much of a key as tells it from the one before, and a step's report names its dearest key only from 10,000 rows on. Hot keys remain. A report would have to come with nearly every run, since nobody knows whether a group's key is of a deleted record. The way out is to keep these keys in a Z-set. `RandomErasureTest.theVersionLogNamesNoHotKey` is expected to fail.

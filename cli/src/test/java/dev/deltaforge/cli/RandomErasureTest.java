@@ -4,7 +4,14 @@ import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.errors.SendAgainException;
+import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.lifecycle.deploy.Jobs;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.protocol.Submission.Noise;
+import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -128,21 +135,29 @@ class RandomErasureTest {
   }
 
   @Test
+  void theVersionLogNamesNoOrdinaryKey() throws IOException {
+    eraseGroupOf(20);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "an expired version's entry names the key at which the sample stood",
+      value = "an expired version's entry names a hot key",
       withExceptions = AssertionError.class)
-  void theVersionLogNamesNoErasedKey() throws IOException {
+  void theVersionLogNamesNoHotKey() throws IOException {
+    eraseGroupOf(10_000);
+  }
+
+  /** The secret is the group's key, and ends those of its records. */
+  private void eraseGroupOf(int records) throws IOException {
     String secret = secret(Route.DELETED);
     json(
         "submit",
         store,
         "--input=notes",
         write(
-            IntStream.range(0, 20)
-                .mapToObj(i -> line("a" + secret + i, "plain", "text"))
-                .toList()));
+            IntStream.range(0, records).mapToObj(i -> line(i + secret, secret, "text")).toList()));
     json("run", store, "--mode=full");
-    submit("other", "plain", "text");
+    submit("other", secret, "text");
     json("run", store, "--mode=incremental");
     json("submit", store, "--input=notes", lasting(), "--snapshot", "--confirm");
     json("run", store);
@@ -195,7 +210,7 @@ class RandomErasureTest {
       case NOISE_AFTER_A_DELETE, NOISE_AFTER_A_ROLLBACK, NOISE_BEFORE_A_REDACTION -> {
         fetch(id, secret);
         json("run", store);
-        assertThat(fetch(id, "again").path("noise").asInt()).isOne();
+        assertThat(fetch(id, "again").noise()).isOne();
       }
       case KEY_AFTER_A_REREAD -> {
         rereads++;
@@ -218,7 +233,7 @@ class RandomErasureTest {
         rollBack();
         fetch(id, "clean");
       }
-      case NOISE_BEFORE_A_REDACTION -> fetch(id, "clean", "--exact");
+      case NOISE_BEFORE_A_REDACTION -> fetch(id, "clean", Noise.EXACT);
       case KEY_AFTER_A_REREAD -> json("submit", store, "--input=pages", deleteOf(secret));
       default -> delete(id);
     }
@@ -286,11 +301,23 @@ class RandomErasureTest {
     json("submit", store, "--input=notes", write(List.of(line(id, kind, text))));
   }
 
-  private JsonNode fetch(String id, String text, Object... options) throws IOException {
+  private Submitted fetch(String id, String text) throws IOException {
+    return fetch(id, text, Noise.IGNORED);
+  }
+
+  /** A command in this process would judge no noise, since it could not end a stuck function. */
+  private Submitted fetch(String id, String text, Noise noise) throws IOException {
     Path page = write(List.of(line(id, "page", text + around("page"))));
-    return json(
-        Stream.concat(Stream.of("submit", store, "--input=pages", page), Stream.of(options))
-            .toArray());
+    try (Store open = Store.open(Storage.at(store.toString()));
+        Ingest ingest = Jobs.ingest(open, 1)) {
+      ingest.trustFunctions();
+      Submission batch = Submission.fresh().withInput("pages").with(noise);
+      try {
+        return ingest.submit(batch, List.of(page));
+      } catch (SendAgainException asClientsDo) {
+        return ingest.submit(batch, List.of(page));
+      }
+    }
   }
 
   private void rollBack() {

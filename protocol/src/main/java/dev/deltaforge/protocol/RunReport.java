@@ -166,8 +166,8 @@ public record RunReport(
    *
    * @param rowsIn the changes that reached it, after they cancelled and combined
    * @param rowsOut the changes that it passed on, before they did
-   * @param dearestKey the key whose whole group cost most to read, if it reads whole groups. The
-   *     name is stored in the version log, and so cannot change
+   * @param dearestKey the key whose whole group cost most to read, if it reads whole groups and
+   *     that has 10,000 rows. The name is stored in the version log, and so cannot change
    */
   @JsonNaming(SnakeCaseStrategy.class)
   public record StepReport(

@@ -34,7 +34,10 @@ public final class SampleRotation {
   /** The queue, and how many records so many runs have checked since the last full run. */
   public record Saved(List<Range> queue, long runs, long checked) {}
 
-  /** An input's records from the key {@code from} in {@code partition} to the end of another. */
+  /**
+   * An input's records from {@code from}, the start of a key, in {@code partition} to the end of
+   * another.
+   */
   @SuppressWarnings("ArrayRecordComponent") // Ranges are never compared.
   public record Range(String input, int partition, byte[] from, int lastPartition)
       implements Serializable {}

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /** Describes a plan, with what a version knows of its state and its keys. */
 public final class Explainer {
   /** A pass over fewer rows than this is not worth reporting. */
-  private static final long COSTLY_KEY_ROWS = 10_000;
+  static final long COSTLY_KEY_ROWS = 10_000;
 
   private final JobCode job;
   private final Plan plan;

@@ -192,7 +192,8 @@ final class ResultAccumulator {
         account.stats.rowsOut,
         seconds(account.cpuNanos),
         account.bytesWritten,
-        account.stats.costliestKey,
+        // The version log keeps it beyond an erasure, so only a key that matters is named.
+        account.stats.costliestRows >= Explainer.COSTLY_KEY_ROWS ? account.stats.costliestKey : "",
         account.stats.costliestRows);
   }
 

@@ -36,13 +36,24 @@ final class SampleScan {
       System.arraycopy(from, 0, start, Partitions.PREFIX, from.length);
       GroupCursor group =
           new GroupCursor(fingerprints.select(start, Partitions.PREFIX, start.length), key);
+      RowWriter checked = new RowWriter();
       while (group.nextKey() && group.next()) {
+        RowWriter next = group.key();
         if (records >= slice.mostRecords() || bytes > slice.mostBytes()) {
-          RowWriter next = group.key();
-          byte[] rest = Arrays.copyOfRange(next.bytes(), Partitions.PREFIX, next.length());
+          // The version log keeps this beyond an erasure, so it has no more of the key than it
+          // needs.
+          int end =
+              1
+                  + Arrays.mismatch(
+                      checked.bytes(), 0, checked.length(), next.bytes(), 0, next.length());
+          byte[] rest =
+              checked.length() == 0
+                  ? from
+                  : Arrays.copyOfRange(next.bytes(), Partitions.PREFIX, end);
           return new Checked(
               records, new Range(range.input(), partition, rest, range.lastPartition()));
         }
+        checked.truncate(0).writeBytes(next.bytes(), 0, next.length());
         bytes += check.applyAsInt(group);
         records++;
       }

@@ -1,0 +1,11 @@
+# An erased key stayed in the version log
+
+**Found by** `RandomErasureTest`, once it planted a secret as a key.
+
+**How it showed.** After the erasing steps, two expired versions' entries had the key.
+
+**Cause.** An entry has the key at which the sample of the determinism check stands, and each step's dearest key. It goes only with its epoch of 32.
+
+**Fix.** The sample keeps the shortest start of that key which tells it from the one before. A dearest key is named only if `explain` would show it. Hot keys [still stay](../privacy-and-erasure.md#outside-the-versions).
+
+**Test.** `RandomErasureTest.theVersionLogNamesNoOrdinaryKey` in `cli`.
