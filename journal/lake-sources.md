@@ -10,7 +10,7 @@
 | Loading each snapshot whole | Exact, but costs the table |
 | **Subtracting the snapshots** | A snapshot maps each file to its live positions. Subtracting both ways covers every kind of delete, rewrite and rollback, and any number of commits |
 
-The batch has the removed rows as deletes of their keys, and then the added rows. The libraries only list files and deletes. Our own Parquet reader reads the rows on the workers, after renaming the footer's fields by id, so values convert as in `submit`.
+The batch has deletes of the removed keys that were not also added, and then the added rows. Deleting all removed rows first gave the same input, but ended the quarantine of a row that had only moved. The libraries only list files and deletes. Our own Parquet reader reads the rows on the workers, after renaming the footer's fields by id, so values convert as in `submit`.
 
 A prototype skipped Iceberg's `replace` commits. That was left out: it rests on a writer's word, and helps only when no other commit shares the batch.
 
@@ -22,7 +22,7 @@ If a key has two rows, deleting one would delete the input's record. No format e
 - The input's own keys cannot say, since other writers and quarantine change them.
 - **So the check is by induction, and keeps nothing.** The old snapshot was unique, so an added key can only meet another added key, or a row that stayed. It cannot meet the latter if it was also removed. Only new keys are looked for, in the files whose bounds allow them.
 
-The price is a scan of the key column on the leader for each batch with new random keys. Keys are compared as 64-bit hashes, and a match is checked by value. A new key that repeats a staying one is missed only if its hash also equals that of another, removed key.
+The price is a scan of the key column on the leader for each batch with new random keys. Keys are compared as hashes of 128 bits under a random seed. We first took 64 bits for enough, since a match was checked by value, but a match with a removed key was not. A seed alone would not do now that a match drops a delete: a billion removed and a billion added keys would share 64 bits in one batch of 18.
 
 ## Which files a table may name
 
@@ -32,7 +32,7 @@ A table's writers choose the paths in its metadata, and the server reads them wi
 
 Kernel's default engine brings 49 MB of Hadoop, and the optional modules share a class path with our own HDFS client. Of that engine, only the files and the reader of checkpoints need Hadoop. `LogFiles` and `LogEngine` replace them, and the module brings 3 MB of Kernel. It uses some of Kernel's `internal` classes, which may change with a release.
 
-A restored log uses its version numbers again, so the position has a digest of the version's files. It is checked once a later version exists.
+A restored log uses its version numbers again, so the position has a digest of the version's files. It is computed again whenever the newest commit's file has another size, time or id than at the source's last read. Keeping that mark in the position would save one listing for each new process, but a copied table would then need a batch only to move it.
 
 ## Cost
 

@@ -32,7 +32,7 @@ for store, other in CASES:
     follow(store, JOB, "deltaforge:east#out")
     if attempt("source", "add", store, "other", "--from", other).returncode:
         verdict(False, "a second source beside a table is refused")
-    sync(store), sync(store, name="other")
+    sync(store), sync(store, "--replay", "--confirm=overwrite", name="other")
 shutil.rmtree("east")
 df("init", "east", *JOB, "--partitions", "2")
 publish("east", east=2)

@@ -23,7 +23,7 @@ class BucketSourceIT {
     Path store = folder.resolve("store");
     json("init", store, "--pipeline", "com.example.Sizes", "--jar", jar, "--partitions", 2);
     try (Storage bucket = Storage.at(S3Server.shared().newLocation())) {
-      json("source", "add", store, "in", "--from", bucket.location());
+      json("source", "add", store, "in", "--from", bucket.location(), "--option=sorted_names=true");
       String start = "b=1 ".repeat(1000);
       bucket.putIfAbsent("0.jsonl", lines(start + "a=1"));
       json("source", "sync", store, "in");

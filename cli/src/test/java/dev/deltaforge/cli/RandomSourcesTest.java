@@ -67,7 +67,7 @@ class RandomSourcesTest extends SourceCase {
   @MethodSource("seeds")
   void bothInputsEqualTheModel(long seed) throws IOException {
     random = new Random(seed * 7919);
-    setRepeats("skip");
+    addAgain();
     addOther();
     next = init("next");
     json("source", "add", next, "in", "--from", "deltaforge:" + store + "#large");
@@ -81,6 +81,20 @@ class RandomSourcesTest extends SourceCase {
     } catch (AssertionError e) {
       throw new AssertionError("Seed %d after %s: %s".formatted(seed, choices, e.getMessage()), e);
     }
+  }
+
+  /** Of the files that land in one second, the later has the later name. */
+  private void addAgain() {
+    json("source", "remove", store, "in");
+    json(
+        "source",
+        "add",
+        store,
+        "in",
+        "--from",
+        drop,
+        "--option=repeats=skip",
+        "--option=sorted_names=true");
   }
 
   private void check() {
@@ -210,7 +224,7 @@ class RandomSourcesTest extends SourceCase {
 
   private void moveTheFolder() throws IOException {
     drop = Files.move(drop, folder.resolve("drop" + ++clock));
-    setRepeats("skip");
+    addAgain();
   }
 
   private void reload() {

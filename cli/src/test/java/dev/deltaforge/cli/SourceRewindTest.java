@@ -27,6 +27,29 @@ class SourceRewindTest extends SourceCase {
   }
 
   @Test
+  void aTablesFirstLoadIntoAnInputWithRecordsAsksForAReload() throws IOException {
+    take("export.jsonl", "a=1 gone=1");
+    Path east = upstream("east", "a=2");
+    json("source", "add", store, "table", "--from", "deltaforge:" + east + "#large");
+
+    run("source", "sync", store, "table").failed(2, "records that the table lacks", "--reload");
+    json("source", "sync", store, "table", "--reload", OVERWRITE);
+    assertThat(published(store)).isEqualTo("a=2");
+  }
+
+  @Test
+  void aKeyOfATypeThatCouldMergeTheTablesKeysIsRefused() throws IOException {
+    Path east = upstream("east", "7=1 007=2");
+    Path numbers = folder.resolve("numbers");
+    String sql =
+        "CREATE TABLE t (id BIGINT PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT id FROM t;";
+    json("init", numbers, "--sql", Files.writeString(folder.resolve("job.sql"), sql));
+    json("source", "add", numbers, "in", "--from", "deltaforge:" + east + "#large");
+
+    sync(numbers).failed(2, "two keys could become one");
+  }
+
+  @Test
   void aReloadAsksBeforeItUndoesAQuarantine() throws IOException {
     write("1.jsonl", "a=1 b=1");
     write("2.jsonl", "a=2");
@@ -57,7 +80,8 @@ class SourceRewindTest extends SourceCase {
     Path both = init("both");
     Path west = upstream("west", "w=1");
     follow(both, "in", upstream("east", "e=1"));
-    follow(both, "other", west);
+    json("source", "add", both, "other", "--from", "deltaforge:" + west + "#large");
+    json("source", "sync", both, "other", "--replay", OVERWRITE);
     sync(both, "--reload").failed(2, "would delete that writer's records");
 
     assertThat(synced(both, "--reload", OVERWRITE)).isEqualTo("e=1");

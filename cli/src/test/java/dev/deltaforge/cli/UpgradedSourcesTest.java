@@ -87,8 +87,8 @@ class UpgradedSourcesTest extends SourceCase {
 
   @Test
   void aFieldThatIsDeployedBeforeTheFirstReadIsFilledIn() throws IOException {
-    json("submit", store, Files.write(folder.resolve("other.jsonl"), lines("z=1")));
     followATable();
+    json("submit", store, Files.write(folder.resolve("other.jsonl"), lines("z=1")));
     moveInFormat6();
     widen(store);
 

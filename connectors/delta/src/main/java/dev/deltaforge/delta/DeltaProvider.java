@@ -27,13 +27,22 @@ public final class DeltaProvider implements SourceProvider {
   }
 
   @Override
+  public boolean canSkip() {
+    return false;
+  }
+
+  @Override
   public Source open(ConnectorConfig config) {
     var files =
         new LogFiles(config.spec().url().substring(PREFIX.length()).replaceFirst("/+$", ""));
     return new Source() {
+      private DeltaTable.Named last;
+
       @Override
       public void read(Intake intake) throws IOException {
-        LakeBatch.take(new DeltaTable(files, LakeBatch.snapshotAt(intake)), intake);
+        var table = new DeltaTable(files, last);
+        last = table.named();
+        LakeBatch.take(table, intake);
       }
 
       @Override

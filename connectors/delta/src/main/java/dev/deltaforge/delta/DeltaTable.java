@@ -44,11 +44,14 @@ final class DeltaTable implements LakeTable {
   private final Table table;
   private final Snapshot newest;
   private final DeltaColumns columns;
-  private final String snapshot;
+  private final Named named;
   private List<DataFile> newestFiles;
 
-  /** Takes the name of the source's snapshot, to list no files while no version follows it. */
-  DeltaTable(LogFiles files, Optional<String> known) throws IOException {
+  /** A snapshot's name, and the file of its commit as that was before the files were listed. */
+  record Named(String snapshot, Optional<?> commit) {}
+
+  /** Takes what the last read found, or null, to list no files while that commit is the newest. */
+  DeltaTable(LogFiles files, Named known) throws IOException {
     engine = new LogEngine(files);
     table = Table.forPath(engine, LogFiles.ROOT);
     try {
@@ -69,12 +72,20 @@ final class DeltaTable implements LakeTable {
         !mapping.equalsIgnoreCase("id"),
         "The table's delta.columnMapping.mode is id, and only none and name are read.");
     columns = new DeltaColumns(newest.getSchema(), mapping.equalsIgnoreCase("name"));
-    if (known.isPresent() && versionOf(known.get()) == newest.getVersion()) {
-      snapshot = known.get();
+    var commit = files.commitOf(newest.getVersion());
+    if (known != null
+        && versionOf(known.snapshot) == newest.getVersion()
+        && commit.isPresent()
+        && commit.equals(known.commit)) {
+      named = known;
     } else {
       newestFiles = list(newest);
-      snapshot = nameOf(newest.getVersion(), newestFiles);
+      named = new Named(nameOf(newest.getVersion(), newestFiles), commit);
     }
+  }
+
+  Named named() {
+    return named;
   }
 
   @Override
@@ -84,7 +95,7 @@ final class DeltaTable implements LakeTable {
 
   @Override
   public String snapshot() {
-    return snapshot;
+    return named.snapshot;
   }
 
   @Override
@@ -99,7 +110,7 @@ final class DeltaTable implements LakeTable {
 
   @Override
   public Optional<List<DataFile>> filesOf(String name, List<LakeColumn> key) throws IOException {
-    if (name.equals(snapshot) && newestFiles != null) {
+    if (name.equals(snapshot()) && newestFiles != null) {
       return Optional.of(newestFiles);
     }
     Snapshot wanted;
@@ -138,6 +149,7 @@ final class DeltaTable implements LakeTable {
 
   private final class Added implements DataFile {
     private final TableFile file;
+    private final long modifiedMillis;
     private final Map<String, String> partition;
     private final Optional<DeletionVectorDescriptor> vector;
     private final String statistics;
@@ -145,6 +157,7 @@ final class DeltaTable implements LakeTable {
     Added(Row row) {
       FileStatus status = InternalScanFileUtils.getAddFileStatus(row);
       file = engine.files().locate(status.getPath(), status.getSize());
+      modifiedMillis = status.getModificationTime();
       partition = InternalScanFileUtils.getPartitionValues(row);
       var action = new AddFile(row.getStruct(InternalScanFileUtils.ADD_FILE_ORDINAL));
       vector = action.getDeletionVector();
@@ -154,6 +167,11 @@ final class DeltaTable implements LakeTable {
     @Override
     public TableFile file() {
       return file;
+    }
+
+    @Override
+    public List<?> identity() {
+      return List.of(file.size(), modifiedMillis);
     }
 
     @Override
@@ -175,6 +193,11 @@ final class DeltaTable implements LakeTable {
         }
       }
       return live;
+    }
+
+    @Override
+    public boolean isPartitionedBy(int column) {
+      return partition.containsKey(columns.physicalName(column));
     }
 
     @Override

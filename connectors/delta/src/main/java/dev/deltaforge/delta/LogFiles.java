@@ -3,6 +3,7 @@ package dev.deltaforge.delta;
 import static dev.deltaforge.errors.Usage.require;
 
 import dev.deltaforge.formats.source.TableFile;
+import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.store.io.Storage;
 import io.delta.kernel.defaults.engine.fileio.FileIO;
 import io.delta.kernel.defaults.engine.fileio.InputFile;
@@ -16,7 +17,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -42,21 +46,35 @@ final class LogFiles implements FileIO, AutoCloseable {
     return new TableFile(location, location + "/" + inTable(path), size);
   }
 
+  /** Returns what tells a version's commit from another that a restored log has in its place. */
+  Optional<?> commitOf(long version) {
+    return storage.status(String.format(Locale.ROOT, "_delta_log/%020d.json", version));
+  }
+
   @Override
   public CloseableIterator<FileStatus> listFrom(String first) throws IOException {
     String path = inTable(first);
     String folder = path.substring(0, path.lastIndexOf('/'));
-    List<String> names = storage.confirm(() -> storage.list(folder));
-    if (names.isEmpty()) {
+    List<FileStatus> files = storage.confirm(() -> describe(folder, path));
+    if (files.isEmpty() && storage.confirm(() -> storage.list(folder)).isEmpty()) {
       throw new FileNotFoundException(location + "/" + folder);
     }
-    return Utils.toCloseableIterator(
-        names.stream()
-            .map(name -> folder + "/" + name)
-            .filter(it -> it.compareTo(path) >= 0)
-            .sorted()
-            .flatMap(it -> statusOf(it).stream())
-            .iterator());
+    return Utils.toCloseableIterator(files.iterator());
+  }
+
+  /** A bucket's listing has the sizes, which saves a request for each commit. */
+  private List<FileStatus> describe(String folder, String first) {
+    List<FileStatus> files = new ArrayList<>();
+    storage.describeEach(
+        folder,
+        name -> (folder + "/" + name).compareTo(first) >= 0,
+        (name, status) -> {
+          if (status.kind() != Kind.FOLDER) {
+            files.add(FileStatus.of(ROOT + "/" + folder + "/" + name, status.bytes(), 0));
+          }
+        });
+    files.sort(Comparator.comparing(FileStatus::getPath));
+    return files;
   }
 
   @Override

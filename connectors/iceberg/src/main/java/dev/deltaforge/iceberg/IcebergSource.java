@@ -25,7 +25,13 @@ import org.apache.iceberg.TableMetadataParser;
 record IcebergSource(Settings settings, String table, RestWarehouse catalog) implements Source {
   private static final Pattern NUMBERED =
       Pattern.compile("v(\\d{1,18})(\\.gz)?\\.metadata\\.json(\\.gz)?");
-  private static final Pattern OF_A_CATALOG = Pattern.compile("\\d+-.*\\.metadata\\.json(\\.gz)?");
+
+  /**
+   * A bare UUID is the name of a Hadoop catalog's file before its commit, and may start with
+   * digits.
+   */
+  private static final Pattern OF_A_CATALOG =
+      Pattern.compile("(?!\\w{8}(-\\w{4}){3}-\\w{12}\\.)\\d+-.*\\.metadata\\.json(\\.gz)?");
 
   @Override
   public void read(Intake intake) throws IOException {

@@ -25,6 +25,11 @@ public final class IcebergSourceProvider implements SourceProvider {
   }
 
   @Override
+  public boolean canSkip() {
+    return false;
+  }
+
+  @Override
   public Source open(ConnectorConfig config) throws IOException {
     Settings settings = Settings.ofSource(config.spec());
     String url = config.spec().url();

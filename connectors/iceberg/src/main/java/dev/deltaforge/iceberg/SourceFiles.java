@@ -166,7 +166,11 @@ final class SourceFiles {
       Function<NestedField, String> ifAbsent,
       ObjIntConsumer<List<String>> visitor)
       throws IOException {
-    var columns = new TableColumns(new HashMap<>(), naming, new HashMap<>());
+    Set<Integer> partition =
+        file.content() == FileContent.DATA
+            ? metadata.spec(file.specId()).identitySourceIds()
+            : Set.of();
+    var columns = new TableColumns(new HashMap<>(), naming, new HashMap<>(), partition);
     List<Shape.Field> wanted = new ArrayList<>();
     for (NestedField field : fields) {
       String name = Integer.toString(field.fieldId());

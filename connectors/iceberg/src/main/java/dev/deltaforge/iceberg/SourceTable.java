@@ -8,6 +8,7 @@ import dev.deltaforge.formats.convert.TableColumns.Naming;
 import dev.deltaforge.formats.source.TableFile;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -97,6 +98,12 @@ final class SourceTable implements LakeTable {
       return files.locate(task.file());
     }
 
+    @Override
+    public List<?> identity() {
+      var file = task.file();
+      return Arrays.asList(file.fileSizeInBytes(), file.recordCount(), file.dataSequenceNumber());
+    }
+
     /** One Puffin file may hold many deletion vectors. */
     @Override
     public List<String> deletes() {
@@ -109,6 +116,11 @@ final class SourceTable implements LakeTable {
     @Override
     public BitSet liveRows() throws IOException {
       return files.liveRows(task);
+    }
+
+    @Override
+    public boolean isPartitionedBy(int column) {
+      return task.spec().identitySourceIds().contains(column);
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
@@ -21,8 +22,10 @@ import org.apache.parquet.format.SchemaElement;
  *
  * @param names of the columns and nested fields to read, by id
  * @param absent by name, the text of a column's value in case the file lacks it, or null
+ * @param partition the ids of the columns that are absent unless the file has those very ids
  */
-public record TableColumns(Map<Integer, String> names, Naming naming, Map<String, String> absent)
+public record TableColumns(
+    Map<Integer, String> names, Naming naming, Map<String, String> absent, Set<Integer> partition)
     implements Serializable {
   private static final int UNKNOWN = -1;
 
@@ -102,6 +105,7 @@ public record TableColumns(Map<Integer, String> names, Naming naming, Map<String
       SchemaElement field = rest.next();
       String name = roles.isEmpty() ? field.getName() : roles.get(i);
       int id = naming.ids.getOrDefault(naming.keyOf(parent, name), UNKNOWN);
+      id = partition.contains(id) ? UNKNOWN : id;
       field.setField_id(id);
       List<String> parts = names.containsKey(id) ? partsOf(field) : List.of();
       SchemaElement holder = field;

@@ -35,9 +35,9 @@ public record TableFile(String table, String name, long size) implements Seriali
     Storage folder = Storage.ofFiles(table);
     String path = name.substring(table.length()).replaceFirst("^/+", "");
     try {
-      if (folder.size(path).isEmpty()) {
+      if (folder.size(path).orElse(-1) != size) {
         throw new FileNotFoundException(
-            "the table's file %s is gone, as after a vacuum or an expiry of snapshots. If it stays so, `source sync --reload` takes the table as it is now"
+            "the table's file %s is gone, as after a vacuum or an expiry of snapshots, or has another size. If it stays so, `source sync --reload` takes the table as it is now"
                 .formatted(name));
       }
       OpenFile file =

@@ -62,6 +62,16 @@ class DeltaSourceIT extends LakeSourceContract {
   }
 
   @Test
+  void aPartitionsValueBeatsTheFilesOwnColumn() throws IOException {
+    Path files = home.resolve("spark-warehouse/" + name);
+    export("1L id, 'new' text", files.resolve("text=done/0.parquet"));
+    sql("CONVERT TO DELTA parquet.`%s` PARTITIONED BY (text string)".formatted(files));
+    follow(Note.class, "id");
+
+    assertThat(synced(Resume.NONE)).hasToString("[{\"id\":1,\"text\":\"done\"}]");
+  }
+
+  @Test
   void aVacuumOfFilesThatTheInputStillHasNeedsAReload() throws IOException {
     notes("(1, 'a'), (2, 'b')");
     compare("*");
@@ -83,9 +93,8 @@ class DeltaSourceIT extends LakeSourceContract {
     }
     for (int version : List.of(1, 2)) {
       Files.writeString(log.resolve("%020d.json".formatted(version)), "{\"commitInfo\":{}}\n");
+      assertStops("no longer has the snapshot");
     }
-
-    assertStops("no longer has the snapshot");
 
     assertThat(synced(Resume.RELOAD)).isEmpty();
   }

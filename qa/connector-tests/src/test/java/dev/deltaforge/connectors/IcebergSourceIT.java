@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.protocol.Resume;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +87,60 @@ class IcebergSourceIT extends LakeSourceContract {
 
     sql("INSERT INTO $t SELECT * FROM $t WHERE id = 5");
     assertStops("two rows with the key [2026-05-06, 1.25, 2026-01-02T03:04:05.678Z, a/b c, 5]");
+  }
+
+  @Test
+  void aPartitionsValueBeatsAnImportedColumnAndACorrectedMappingIsRead() throws IOException {
+    sql("CREATE TABLE $t (id bigint, text string) USING iceberg PARTITIONED BY (id)");
+    Path imported = home.resolve("lake/db/" + name + "/old");
+    export("5L id, 'a' TEXT", imported.resolve("id=1/0.parquet"));
+    sql("CALL folder.system.add_files('$t', '`parquet`.`%s`')".formatted(imported));
+    follow(Note.class, "id");
+    assertThat(synced(Resume.NONE)).hasToString("[{\"id\":1}]");
+
+    sql(
+        """
+        ALTER TABLE $t SET TBLPROPERTIES ('schema.name-mapping.default'=
+        '[{"field-id": 1, "names": ["id"]}, {"field-id": 2, "names": ["text", "TEXT"]}]')""");
+    assertThat(synced(Resume.NONE)).hasToString("[{\"id\":1,\"text\":\"a\"}]");
+  }
+
+  @Test
+  void anotherFileAtAnOldPathNeedsAReload() throws IOException {
+    sql("CREATE TABLE $t (id bigint, text string) USING iceberg");
+    follow(Note.class, "id");
+    Path file = home.resolve("lake/db/" + name + "/old/0.parquet");
+    String addFiles = "CALL folder.system.add_files('$t', '`parquet`.`%s`')".formatted(file);
+    export("1L id, 'a' text", file);
+    sql(addFiles);
+    compare("*");
+    sql("DELETE FROM $t");
+    export("2L id, 'b' text", file);
+    sql(addFiles);
+
+    assertStops("has another file at");
+
+    assertThat(synced(Resume.RELOAD)).isEqualTo(sql("SELECT * FROM $t")).hasSize(1);
+  }
+
+  @Test
+  void theFileOfAnUnfinishedCommitIsNoCatalogs() throws IOException {
+    notes("(1, 'a')");
+    Path metadata = home.resolve("lake/db/" + name + "/metadata");
+    Files.createFile(metadata.resolve("12345678-9abc-4def-8123-456789abcdef.metadata.json"));
+    compare("*");
+  }
+
+  @Test
+  void keysWhoseShortHashesAreEqualHideNoRepeat() throws IOException {
+    sql("CREATE TABLE $t (id string, text string) USING iceberg");
+    sql("INSERT INTO $t VALUES ('ognigjmomemblajg', 'old')");
+    sql("INSERT INTO $t VALUES ('bcpfdpacioogpoaj', 'other')");
+    add(url());
+    compare("*");
+    sql("DELETE FROM $t WHERE text = 'other'");
+    sql("INSERT INTO $t VALUES ('ognigjmomemblajg', 'new')");
+    assertStops("two rows with the key [ognigjmomemblajg]");
   }
 
   @Test

@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.SyncRequest;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -168,6 +170,7 @@ abstract class LakeSourceContract {
     compare("*");
     library.store.rollBack("undo", version, true);
     assertStops("--replay");
+    assertThatThrownBy(() -> synced(Resume.SKIP)).hasMessageContaining("cannot skip");
 
     assertThat(synced(Resume.REPLAY)).isEqualTo(sql("SELECT * FROM $t")).hasSize(1);
   }
@@ -184,6 +187,49 @@ abstract class LakeSourceContract {
     assertThat(library.service.buildDeployment(status -> {})).isPresent();
 
     compare("*");
+  }
+
+  @Test
+  void aFirstLoadIntoAnInputWithRecordsAsksForAReload() throws IOException {
+    library.publish("gone", "x");
+    sql("CREATE TABLE $t (id string, text string) USING $f");
+    sql("INSERT INTO $t VALUES ('a', 'x')");
+    add(url());
+    assertStops("`source sync --reload` makes the input equal");
+
+    var reload = SyncRequest.of(Resume.RELOAD).confirming(SyncRequest.Consent.OVERWRITE);
+    library.service.syncConnector(SOURCE, "in", reload);
+
+    compare("*");
+  }
+
+  @Test
+  void neitherARewriteNorANewFieldEndsAQuarantine() throws IOException {
+    sql("CREATE TABLE $t (id string, text string, year bigint) USING $f");
+    sql("INSERT INTO $t VALUES ('a', 'x', 1), ('b', 'x', 2), ('c', 'x', 3)");
+    library.deployBooksOf("String id, String text");
+    add(url());
+    compare("id, text");
+    library.service.quarantine(QuarantineRequest.of("books", List.of("a")));
+    library.service.run(Mode.AUTO, status -> {});
+
+    sql("INSERT OVERWRITE $t SELECT * FROM $t WHERE id != 'c'");
+    assertThat(synced(Resume.NONE)).isEqualTo(sql("SELECT id, text FROM $t WHERE id = 'b'"));
+
+    library.deployBooksOf("String id, String text, java.util.Optional<Long> year");
+    assertStops("quarantined by hand");
+  }
+
+  /** Writes the one file of a folder of notes, by a name that the caller chooses. */
+  void export(String rows, Path file) throws IOException {
+    Path out = folder.resolve("out");
+    sql(
+        "INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT /*+ COALESCE(1) */ %s"
+            .formatted(out, rows));
+    Files.createDirectories(file.getParent());
+    try (var written = Files.newDirectoryStream(out, "part-*.parquet")) {
+      Files.write(file, Files.readAllBytes(written.iterator().next()));
+    }
   }
 
   void notes(String rows) throws IOException {

@@ -13,6 +13,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Resume;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -95,9 +96,17 @@ final class FolderBatch {
             SourceBatch.ofFiles(
                 positionAfter(intake, count),
                 folder.toRead(files.stream().filter(it -> it.status().bytes() > 0).toList()),
-                checksums -> {
-                  folder.checkUnchanged(files);
-                  return marksFor(checksums);
+                new SourceBatch.Check() {
+                  @Override
+                  public Map<String, String> marksFor(Map<String, String> checksums) {
+                    folder.checkUnchanged(files);
+                    return FolderBatch.this.marksFor(checksums);
+                  }
+
+                  @Override
+                  public Collection<List<String>> ties() {
+                    return namesByTie().values();
+                  }
                 }));
         toRead.clear();
         passed.clear();
@@ -105,6 +114,21 @@ final class FolderBatch {
         LOG.debug("The batch is read again without its repeats.", e);
       }
     }
+  }
+
+  /** Returns whether nothing says in which order the files of this place were written. */
+  boolean mayBeTied(Place place) {
+    return place.isCoarse() && !folder.hasSortedNames() && intake.choice() != Resume.REPLAY;
+  }
+
+  private Map<Place, List<String>> namesByTie() {
+    return toRead.stream()
+        .filter(it -> mayBeTied(it.place()) && it.file().status().bytes() > 0)
+        .collect(
+            Collectors.groupingBy(
+                Entry::place,
+                TreeMap::new,
+                Collectors.mapping(it -> folder.nameOf(it.path()), Collectors.toList())));
   }
 
   static Map<String, String> positionAfter(Intake intake, long files) {

@@ -200,12 +200,17 @@ final class FolderRead {
     return folder.readinessOf(entries.stream().map(Entry::file).toList());
   }
 
-  private static int endOfBatch(List<Entry> due, int from) {
+  /** Files that share a second share a batch, in which they are compared. */
+  private int endOfBatch(List<Entry> due, int from) {
     int to = from;
     for (long bytes = 0;
         to < due.size() && to - from < FILES_IN_A_BATCH && bytes < BYTES_IN_A_BATCH;
         to++) {
       bytes += due.get(to).file().status().bytes();
+    }
+    Place last = due.get(to - 1).place();
+    while (batch.mayBeTied(last) && to < due.size() && due.get(to).place().equals(last)) {
+      to++;
     }
     return to;
   }

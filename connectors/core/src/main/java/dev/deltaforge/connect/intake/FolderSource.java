@@ -36,7 +36,8 @@ record FolderSource(WatchedFolder folder, RepeatPolicy repeats) implements Sourc
           Sources.SKIP_REVISITS,
           Sources.IGNORE_TABLE_LOG,
           RepeatPolicy.OPTION,
-          WatchedFolder.RENAMED);
+          WatchedFolder.RENAMED,
+          WatchedFolder.SORTED_NAMES);
     }
 
     @Override
@@ -68,7 +69,8 @@ record FolderSource(WatchedFolder folder, RepeatPolicy repeats) implements Sourc
       return new FolderSource(
           new WatchedFolder(
               store.storage().beside(config.spec().url()),
-              Boolean.parseBoolean(config.spec().options().get(WatchedFolder.RENAMED))),
+              Boolean.parseBoolean(config.spec().options().get(WatchedFolder.RENAMED)),
+              Boolean.parseBoolean(config.spec().options().get(WatchedFolder.SORTED_NAMES))),
           RepeatPolicy.of(config.spec()));
     }
 

@@ -91,6 +91,11 @@ final class JoinedBatch implements AutoCloseable {
     return all;
   }
 
+  /** Returns the groups of several files whose order is unknown. */
+  List<List<String>> ties() {
+    return checks.stream().flatMap(it -> it.ties().stream()).filter(it -> it.size() > 1).toList();
+  }
+
   /** Returns a failure that names positions in place of the temporary file, and a source's flag. */
   DeltaForgeException explained(DeltaForgeException failure) {
     String records =

@@ -56,7 +56,7 @@ final class SourceConnector implements Connector {
     }
     for (int races = 1; ; races++) {
       try (var intake =
-          new StoreIntake(sources, config.spec(), provider.prefix(), order, this::checkWanted)) {
+          new StoreIntake(sources, config.spec(), provider, order, this::checkWanted)) {
         try {
           intake.resume();
           read(provider, intake);

@@ -8,6 +8,7 @@ import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.SourceBatch;
+import dev.deltaforge.connect.source.SourceProvider;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.task.Runner;
@@ -77,6 +78,7 @@ final class StoreIntake implements Intake, AutoCloseable {
   private final Runnable checkWanted;
   private final Input<?> input;
   private final SyncOrder order;
+  private final boolean canSkip;
   private Resume choice;
   private boolean hasMoved;
   private List<String> waiting = List.of();
@@ -93,7 +95,11 @@ final class StoreIntake implements Intake, AutoCloseable {
   private SourceMarks marks;
 
   StoreIntake(
-      Sources sources, ConnectorSpec spec, String prefix, SyncOrder order, Runnable checkWanted) {
+      Sources sources,
+      ConnectorSpec spec,
+      SourceProvider provider,
+      SyncOrder order,
+      Runnable checkWanted) {
     this.sources = sources;
     this.store = sources.store();
     this.spec = spec;
@@ -101,7 +107,8 @@ final class StoreIntake implements Intake, AutoCloseable {
     this.checkWanted = checkWanted;
     at = store.sources().of(spec.name()).orElse(null);
     input = sources.ingest().get().jobsOf(inputOf(spec)).input();
-    subject = new SourcePoint.Subject(prefix, input.name());
+    subject = new SourcePoint.Subject(provider.prefix(), input.name());
+    canSkip = provider.canSkip();
     start = point();
     marks = new SourceMarks(store.storage(), segments());
   }
@@ -128,23 +135,30 @@ final class StoreIntake implements Intake, AutoCloseable {
     Resume answer = isConfirmed(Consent.CHANGED) ? Resume.NONE : choice;
     if (at.lost() != null) {
       throw mismatch(at.lost());
-    } else if (answer != Resume.SKIP && SourcePoint.UNKNOWN.equals(at.paused())) {
+    } else if ((answer != Resume.SKIP || !canSkip) && SourcePoint.UNKNOWN.equals(at.paused())) {
       throw mismatch(
-          "a restore left out batches that it rests on, and only --skip goes on without them");
+          "a restore left out batches that it rests on"
+              + (canSkip ? ", and only --skip goes on without them" : ""));
     } else if (answer == Resume.REPLAY && isPaused) {
       replay();
     } else if (!isOwn(at.point())) {
       throw mismatch("an earlier source of that name had another input, or another kind of URL");
     } else if (isPaused) {
       require(
-          answer == Resume.SKIP,
-          "A rollback, or another source's reload, has paused the source '%s'. `source sync --replay` takes again what was undone, and `source sync --skip` goes on without it."
-              .formatted(spec.name()));
+          answer == Resume.SKIP && canSkip,
+          "A rollback, or another source's reload, has paused the source '%s'. `source sync --replay` takes again what was undone%s."
+              .formatted(
+                  spec.name(),
+                  canSkip
+                      ? ", and `source sync --skip` goes on without it"
+                      : ". This source cannot skip, so correct its table first"));
       moveAlone(order.batchOf(spec), start.position(), () -> SkippedRollback.marksOf(at));
     }
     if (!reloads()
         && (start.reloads() || HALF_DONE.stream().anyMatch(it -> mark(it).isPresent()))) {
       throw mismatch("an earlier release did not finish its replay or reload");
+    } else if (!canSkip && mark(SkippedRollback.MARK).isPresent()) {
+      throw mismatch("its input differs from its table since a --skip under an earlier release");
     }
   }
 
@@ -208,6 +222,14 @@ final class StoreIntake implements Intake, AutoCloseable {
           "Records of '%s' were quarantined by hand. But %s, and to fill that in it takes all rows again, so those may return. Note what `quarantined` lists, to quarantine it again"
               .formatted(input.name(), reason));
     }
+  }
+
+  @Override
+  public void checkMayBegin() {
+    require(
+        reloads() || isConfirmed(Consent.OVERWRITE) || !mayHaveRecords(),
+        "The input '%s' may have records that the table lacks, so the source '%s' has taken nothing. `source sync --reload` makes the input equal to the table. To keep those records beside the table's, use `source sync --replay --confirm overwrite`."
+            .formatted(input.name(), spec.name()));
   }
 
   @Override
@@ -422,6 +444,7 @@ final class StoreIntake implements Intake, AutoCloseable {
         (read, parsed) -> {
           long fence = beginLastChecks();
           Map<String, String> newMarks = batch.marksFor(checksumsOf(files, parsed));
+          checkTies(batch, parsed);
           move.set(
               new SourceMove(
                   spec.name(),
@@ -447,6 +470,17 @@ final class StoreIntake implements Intake, AutoCloseable {
     }
     reach(move.get().to());
     warn(id, done);
+  }
+
+  private void checkTies(JoinedBatch batch, List<ParsedFile> parsed) {
+    Map<String, ParsedFile> byName = new HashMap<>();
+    for (int i = 0; i < parsed.size(); i++) {
+      byName.put(batch.files().get(i).name(), parsed.get(i));
+    }
+    for (List<String> names : batch.ties()) {
+      List<ParsedFile> tied = names.stream().map(byName::get).toList();
+      new TiedFiles(store.storage(), input.keyShape(), names, tied).check();
+    }
   }
 
   /** That the records which come again undo nobody's, also if a batch comes meanwhile. */

@@ -16,12 +16,15 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConsumerStatus;
 import dev.deltaforge.protocol.TableSchema;
+import dev.deltaforge.protocol.TableSchema.Field;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.read.TableSchemas;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -49,6 +52,19 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
 
   /** The schema version of the input, whose fields all rows have. It is 0 if it is not saved. */
   private static final String SCHEMA = "schema";
+
+  /** By a key's type, the other types that keep its values apart. */
+  private static final Map<String, Set<String>> EXACT_READINGS =
+      Map.of(
+          "int", Set.of("long", "decimal", "double", "string"),
+          "long", Set.of("int", "decimal", "string"),
+          "float", Set.of("double"),
+          "string", Set.of("enum"),
+          "enum", Set.of("string"),
+          "date", Set.of("string"),
+          "instant", Set.of("string"),
+          "uuid", Set.of("string"),
+          "bytes", Set.of("string"));
 
   /**
    * Serves {@code deltaforge:TARGET#TABLE}. The source's password is the token for a target's
@@ -133,6 +149,9 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
       }
       if (head.version() > from || (lacksFields && head.version() == from)) {
         checkFits(head, intake.input());
+        if (from == 0) {
+          intake.checkMayBegin();
+        }
         if (from == 0 && kept.isEmpty()) {
           // So that the version stays while it is loaded.
           upstream.saveConsumer(consumer, head.version(), head.versionId(), null);
@@ -196,6 +215,13 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
         lowerCase(key).equals(lowerCase(schema.key())),
         "The table '%s' has the key %s, but the input '%s' has %s. Give the input the table's key."
             .formatted(table, schema.key(), input.name(), key));
+    for (Field field : TableSchemas.fieldsOf(input.keyShape())) {
+      Field column = among(schema.fields(), field).orElseThrow();
+      require(
+          comparesAlike(column, field),
+          "The key '%s' has the type %s in the table '%s', and another in the input '%s', where two keys could become one. Give the input's key the table's type."
+              .formatted(field.name(), column.type(), table, input.name()));
+    }
     require(
         schema.fields().stream().noneMatch(it -> it.name().equalsIgnoreCase(input.deleteMarker())),
         "The table '%s' has a field '%s', which the input '%s' takes for a delete. Give the input another delete marker."
@@ -204,6 +230,27 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
         input.orderField().isEmpty(),
         "The input '%s' is ordered by a field, so it would ignore some of the table's changes. Leave out its orderedBy."
             .formatted(input.name()));
+  }
+
+  /**
+   * Returns whether values that differ in a column also differ in a field, unless it refuses them.
+   */
+  private static boolean comparesAlike(Field column, Field field) {
+    if (!column.type().equals(field.type())) {
+      return EXACT_READINGS.getOrDefault(column.type(), Set.of()).contains(field.type());
+    }
+    return column.fields() == null
+        || column.fields().stream()
+            .allMatch(
+                part ->
+                    among(field.fields(), part).filter(it -> comparesAlike(part, it)).isPresent());
+  }
+
+  /** A name in another letter case counts only if none is the same. */
+  private static Optional<Field> among(List<Field> fields, Field named) {
+    return fields.stream()
+        .filter(it -> it.name().equalsIgnoreCase(named.name()))
+        .max(Comparator.comparing(it -> it.name().equals(named.name())));
   }
 
   private static Set<String> lowerCase(List<String> names) {

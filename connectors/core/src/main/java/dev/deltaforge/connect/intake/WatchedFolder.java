@@ -29,9 +29,11 @@ import java.util.stream.Stream;
  * The data files under a folder or a bucket's prefix. Links are followed, as {@code submit} does.
  *
  * @param isRenamed whether the operator vouches that a file gets its name only once it is finished
+ * @param hasSortedNames whether the operator vouches that a later file has a later name
  */
-record WatchedFolder(Storage storage, boolean isRenamed) {
+record WatchedFolder(Storage storage, boolean isRenamed, boolean hasSortedNames) {
   static final String RENAMED = "renamed";
+  static final String SORTED_NAMES = "sorted_names";
 
   /** Of the endings of unfinished files, these alone are no likely end of a partition's value. */
   private static final Pattern UNFINISHED_PARTITION =

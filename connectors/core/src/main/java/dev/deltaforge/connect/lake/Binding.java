@@ -12,12 +12,15 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
 
 /** Which column of a table fills each field of an input. It refuses an input that does not fit. */
 final class Binding {
@@ -57,7 +60,29 @@ final class Binding {
 
   /** Returns a text that changes when a field is filled from another column. */
   String digest() {
-    return UUID.nameUUIDFromBytes(names.toString().getBytes(StandardCharsets.UTF_8)).toString();
+    return digestOf(names);
+  }
+
+  /**
+   * Returns a text that changes when the table's name mapping gives other names to these columns.
+   * It is empty without a mapping, when all files are read by their ids or physical names.
+   */
+  String mappingOf(Collection<Integer> ids) {
+    if (!naming.trustsIds() || naming.ids().isEmpty()) {
+      return "";
+    }
+    Map<String, Integer> mapped = new TreeMap<>(naming.ids());
+    mapped.values().retainAll(ids);
+    return digestOf(mapped);
+  }
+
+  /** Returns the ids of all columns and nested fields that are read. */
+  Set<Integer> ids() {
+    return names.keySet();
+  }
+
+  private static String digestOf(Map<?, ?> sorted) {
+    return UUID.nameUUIDFromBytes(sorted.toString().getBytes(StandardCharsets.UTF_8)).toString();
   }
 
   TableRows upserts(DataFile file, BitSet rows) {
@@ -68,7 +93,8 @@ final class Binding {
     return new TableRows(file.file(), keyOf(file), rows, /* deletes= */ true);
   }
 
-  void forEachKey(DataFile file, BitSet rows, Consumer<List<String>> visitor) throws IOException {
+  void forEachKey(DataFile file, BitSet rows, ObjIntConsumer<List<String>> visitor)
+      throws IOException {
     try (var channel = file.file().open()) {
       ParquetCells.forEach(
           channel,
@@ -76,7 +102,7 @@ final class Binding {
           key.stream().map(it -> new Shape.Field(names.get(it.id()), it.scalar())).toList(),
           (cells, position) -> {
             if (rows.get(position)) {
-              visitor.accept(cells);
+              visitor.accept(cells, position);
             }
           });
     } catch (IOException e) {
@@ -93,7 +119,9 @@ final class Binding {
   private TableColumns columnsOf(DataFile file, Map<Integer, String> read, List<LakeColumn> top) {
     Map<String, String> absent = new HashMap<>();
     top.forEach(it -> absent.put(names.get(it.id()), file.valueIfAbsent(it.id())));
-    return new TableColumns(read, naming, absent);
+    Set<Integer> partition =
+        top.stream().map(LakeColumn::id).filter(file::isPartitionedBy).collect(Collectors.toSet());
+    return new TableColumns(read, naming, absent, partition);
   }
 
   private LakeColumn bind(Shape.Field field, List<LakeColumn> among, String path) {

@@ -1,6 +1,7 @@
 package dev.deltaforge.connect.lake;
 
 import dev.deltaforge.connect.lake.LakeTable.DataFile;
+import dev.deltaforge.connect.source.Intake;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,8 +19,12 @@ record Difference(List<Rows> removed, List<Rows> added) {
   /** Some rows of a file, and never none. */
   record Rows(DataFile file, BitSet positions) {}
 
-  /** Opens no file that both snapshots have with the same deletes. */
-  static Difference between(List<DataFile> before, List<DataFile> after) throws IOException {
+  /**
+   * Opens no file that both snapshots have with the same deletes. If another file has taken the
+   * path of one, its rows are no longer known, and the intake's position is of no use.
+   */
+  static Difference between(List<DataFile> before, List<DataFile> after, Intake intake)
+      throws IOException {
     var difference = new Difference(new ArrayList<>(), new ArrayList<>());
     Map<String, DataFile> left = new LinkedHashMap<>();
     before.forEach(it -> left.put(it.file().name(), it));
@@ -31,6 +36,8 @@ record Difference(List<Rows> removed, List<Rows> added) {
       DataFile old = left.remove(now.file().name());
       if (old == null) {
         add(difference.added, now, now.liveRows(), new BitSet());
+      } else if (!old.identity().equals(now.identity())) {
+        throw intake.mismatch("the table has another file at " + now.file().name());
       } else if (!old.deletes().equals(now.deletes())) {
         BitSet was = old.liveRows();
         BitSet is = now.liveRows();

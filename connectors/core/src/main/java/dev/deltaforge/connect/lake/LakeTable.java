@@ -32,11 +32,17 @@ public interface LakeTable {
   interface DataFile {
     TableFile file();
 
+    /** Returns what the table says of it that another file at its path is unlikely to share. */
+    List<?> identity();
+
     /** Returns names for its deletes. Two snapshots with equal names have the same rows of it. */
     List<String> deletes();
 
     /** Returns the positions of the rows that are not deleted. The caller may change the set. */
     BitSet liveRows() throws IOException;
+
+    /** Returns whether the table, and no column of that name, gives this column's value. */
+    boolean isPartitionedBy(int column);
 
     /** Returns the text of a column's value in case the file lacks the column, or null. */
     String valueIfAbsent(int column);

@@ -1,25 +1,21 @@
 package dev.deltaforge.connect.lake;
 
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.connect.intake.KeySlots;
 import dev.deltaforge.connect.lake.Difference.Rows;
 import dev.deltaforge.connect.lake.LakeTable.DataFile;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
 /**
  * Refuses a snapshot in which a key has two rows, given that the one before it had none such. No
@@ -27,25 +23,19 @@ import java.util.stream.LongStream;
  *
  * <p>An added key that was also removed cannot be among the rows that stayed. So updates and
  * rewrites open only their own files. New keys are looked for in the files whose bounds allow them.
- * Keys are held as 64-bit hashes, a share at a time, and a repeated hash is checked by value.
  */
 final class UniqueKeys {
-  private static final long KEYS_AT_ONCE = Runtime.getRuntime().maxMemory() / 256;
-
   private final Binding binding;
   private final List<DataFile> files;
   private final Difference change;
-  private final MessageDigest digest;
+  private final KeySlots added;
 
   UniqueKeys(Binding binding, List<DataFile> files, Difference change) {
     this.binding = binding;
     this.files = files;
     this.change = change;
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    added =
+        new KeySlots(change.added().stream().mapToLong(it -> it.positions().cardinality()).sum());
   }
 
   static DeltaForgeException refusal(String problem) {
@@ -55,36 +45,50 @@ final class UniqueKeys {
             .formatted(problem));
   }
 
-  void check() throws IOException {
-    long keys = change.added().stream().mapToLong(it -> it.positions().cardinality()).sum();
-    long shares = (keys + KEYS_AT_ONCE - 1) / KEYS_AT_ONCE;
-    for (long share = 0; share < shares; share++) {
-      check(share, shares);
-    }
-  }
-
-  private void check(long share, long shares) throws IOException {
-    LongStream.Builder hashes = LongStream.builder();
-    forEachKey(
-        change.added(),
-        key -> {
-          long hash = hashOf(key);
-          if (Math.floorMod(hash, shares) == share) {
-            hashes.add(hash);
-          }
-        });
-    long[] added = hashes.build().toArray();
-    Arrays.sort(added);
-    for (int i = 1; i < added.length; i++) {
-      if (added[i] == added[i - 1]) {
-        checkByValue(added[i]);
+  /** Returns the removed rows whose keys the new snapshot lacks. */
+  List<Rows> checkAndFindGone() throws IOException {
+    List<Rows> gone =
+        change.removed().stream()
+            .map(it -> new Rows(it.file(), (BitSet) it.positions().clone()))
+            .toList();
+    while (added.nextShare()) {
+      BitSet fresh = addKeys();
+      for (Rows rows : gone) {
+        binding.forEachKey(
+            rows.file(),
+            rows.positions(),
+            (key, position) -> {
+              int slot = slotOf(key);
+              if (slot != KeySlots.NONE) {
+                fresh.clear(slot);
+                rows.positions().clear(position);
+              }
+            });
+      }
+      if (!fresh.isEmpty()) {
+        checkRowsThatStayed(fresh);
       }
     }
-    BitSet moved = new BitSet();
-    forEachKey(change.removed(), key -> mark(added, key, moved));
-    if (moved.cardinality() == added.length) {
-      return;
-    }
+    return gone.stream().filter(it -> !it.positions().isEmpty()).toList();
+  }
+
+  /** Returns the slots of this share's added keys. */
+  private BitSet addKeys() throws IOException {
+    BitSet slots = new BitSet();
+    BitSet repeated = new BitSet();
+    forEachAddedKey(
+        key -> {
+          byte[] bytes = bytesOf(key);
+          int slot = added.add(bytes, 0, bytes.length);
+          if (slot != KeySlots.NONE) {
+            (slots.get(slot) ? repeated : slots).set(slot);
+          }
+        });
+    refuseAny(repeated);
+    return slots;
+  }
+
+  private void checkRowsThatStayed(BitSet fresh) throws IOException {
     BitSet repeated = new BitSet();
     Map<String, BitSet> addedRows = new HashMap<>();
     change.added().forEach(it -> addedRows.put(it.file().file().name(), it.positions()));
@@ -94,74 +98,79 @@ final class UniqueKeys {
       if (own != null && own.equals(file.liveRows())) {
         continue;
       }
-      bounds = bounds == null ? boundsOf(added, moved) : bounds;
+      bounds = bounds == null ? boundsOf(fresh) : bounds;
       if (bounds.mayMeet(file)) {
         BitSet stayed = file.liveRows();
         stayed.andNot(own == null ? new BitSet() : own);
-        binding.forEachKey(file, stayed, key -> mark(added, key, repeated));
+        binding.forEachKey(
+            file,
+            stayed,
+            (key, position) -> {
+              int slot = slotOf(key);
+              if (slot != KeySlots.NONE) {
+                repeated.set(slot);
+              }
+            });
       }
     }
-    for (int i : repeated.stream().toArray()) {
-      checkByValue(added[i]);
-    }
+    refuseAny(repeated);
   }
 
-  private Bounds boundsOf(long[] added, BitSet except) throws IOException {
+  private Bounds boundsOf(BitSet slots) throws IOException {
     var bounds = new Bounds(binding.key());
-    forEachKey(
-        change.added(),
+    forEachAddedKey(
         key -> {
-          int at = Arrays.binarySearch(added, hashOf(key));
-          if (at >= 0 && !except.get(at)) {
+          int slot = slotOf(key);
+          if (slot != KeySlots.NONE && slots.get(slot)) {
             bounds.add(key);
           }
         });
     return bounds;
   }
 
-  private void mark(long[] hashes, List<String> key, BitSet found) {
-    int at = Arrays.binarySearch(hashes, hashOf(key));
-    if (at >= 0) {
-      found.set(at);
+  /** Finds the two rows of a repeated key, to name them. */
+  private void refuseAny(BitSet repeated) throws IOException {
+    if (repeated.isEmpty()) {
+      return;
     }
-  }
-
-  private void checkByValue(long hash) throws IOException {
+    int slot = repeated.nextSetBit(0);
     Map<List<String>, String> seen = new HashMap<>();
-    Set<String> problems = new HashSet<>();
     for (DataFile file : files) {
       String name = file.file().name();
       binding.forEachKey(
           file,
           file.liveRows(),
-          key -> {
-            String other = hashOf(key) == hash ? seen.put(key, name) : null;
+          (key, position) -> {
+            String other = slotOf(key) == slot ? seen.put(key, name) : null;
             if (other != null) {
-              problems.add(
+              throw refusal(
                   "has two rows with the key %.200s, in %s and %s".formatted(key, other, name));
             }
           });
-      if (!problems.isEmpty()) {
-        throw refusal(problems.iterator().next());
-      }
+    }
+    throw new IOException("The table's files changed while they were read. Nothing was taken.");
+  }
+
+  private void forEachAddedKey(Consumer<List<String>> visitor) throws IOException {
+    for (Rows rows : change.added()) {
+      binding.forEachKey(rows.file(), rows.positions(), (key, position) -> visitor.accept(key));
     }
   }
 
-  private void forEachKey(List<Rows> all, Consumer<List<String>> visitor) throws IOException {
-    for (Rows rows : all) {
-      binding.forEachKey(rows.file(), rows.positions(), visitor);
-    }
+  private int slotOf(List<String> key) {
+    return added.find(bytesOf(key));
   }
 
-  private long hashOf(List<String> key) {
+  private static byte[] bytesOf(List<String> key) {
+    var bytes = new ByteArrayOutputStream();
     for (String cell : key) {
       if (cell != null) {
-        digest.update(cell.getBytes(StandardCharsets.UTF_8));
+        bytes.writeBytes(cell.getBytes(StandardCharsets.UTF_8));
       }
       // UTF-8 has neither of these bytes.
-      digest.update((byte) (cell == null ? 0xFE : 0xFF));
+      bytes.write(cell == null ? 0xFE : 0xFF);
     }
-    return ByteBuffer.wrap(digest.digest()).getLong();
+    return bytes.toByteArray();
   }
 
   /** The range of some keys, in each column of whole numbers or text that has no null. */

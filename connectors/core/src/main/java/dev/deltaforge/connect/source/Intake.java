@@ -32,6 +32,12 @@ public interface Intake {
    */
   void checkMayRetake(String reason);
 
+  /**
+   * Throws unless a table's first load may begin. It deletes nothing, so it needs an empty input, a
+   * reload, or consent.
+   */
+  void checkMayBegin();
+
   /** Returns false only if the input has no record, from this source or from anyone else. */
   boolean mayHaveRecords();
 

@@ -3,6 +3,7 @@ package dev.deltaforge.connect.source;
 import dev.deltaforge.formats.source.FileSource;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 
@@ -36,6 +37,11 @@ public record SourceBatch(
      *     FileSource#needsChecksum asked for one}
      */
     Map<String, String> marksFor(Map<String, String> checksums);
+
+    /** Returns groups of files' names whose order is unknown, and so must decide no record. */
+    default Collection<List<String>> ties() {
+      return List.of();
+    }
   }
 
   public static SourceBatch ofLines(Map<String, String> position, Lines lines) {

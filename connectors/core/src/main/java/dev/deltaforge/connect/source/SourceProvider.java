@@ -17,6 +17,11 @@ public interface SourceProvider {
   /** Throws {@code BAD_USAGE} if the URL or an option can never work. It must not connect. */
   default void check(ConnectorSpec spec) {}
 
+  /** Returns false if its sources take unchanged records again, which would undo a skip. */
+  default boolean canSkip() {
+    return true;
+  }
+
   /** Connects to the other system. */
   Source open(ConnectorConfig config) throws Exception;
 }

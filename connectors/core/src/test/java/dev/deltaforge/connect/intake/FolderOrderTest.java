@@ -125,6 +125,41 @@ class FolderOrderTest extends FolderCase {
   }
 
   @Test
+  void filesOfOneSecondStopTheSourceOnlyIfTheirOrderMatters() throws IOException {
+    write("0.jsonl", "a=0 a=1 b=1", 1);
+    write("1.jsonl", "a=1 c=1", 1);
+    assertThat(synced()).isEqualTo("a=1 b=1 c=1");
+
+    write("part-9.jsonl", "a=9 b=9", 2);
+    write("part-10.jsonl", "a=10", 2);
+    assertThat(refusal()).contains("part-10.jsonl and ", "part-9.jsonl have different records");
+    write("part-9.jsonl", "b=9", 3);
+    assertThat(synced()).isEqualTo("a=10 b=9 c=1");
+  }
+
+  @Test
+  void theOperatorCanSayThatNamesOrderTheFilesOfOneSecond() throws IOException {
+    write("1.jsonl", "a=1", 1);
+    write("2.jsonl", "a=2", 1);
+    assertThat(refusal()).contains("--replay --confirm changed", "sorted_names=true");
+    assertThat(synced(REPLAY, CHANGED)).isEqualTo("a=2");
+
+    setOption("sorted_names", "true");
+    write("3.jsonl", "a=3", 2);
+    write("4.jsonl", "a=4", 2);
+    assertThat(synced()).isEqualTo("a=4");
+  }
+
+  @Test
+  void aBatchDoesNotEndAmongTheFilesOfOneSecond() throws IOException {
+    for (int i = 1000; i < 2000; i++) {
+      write(i + ".jsonl", "k" + i + "=1", 1);
+    }
+    write("last.jsonl", "k1000=2", 1);
+    assertThat(refusal()).contains("last.jsonl have different records");
+  }
+
+  @Test
   void aPartitionMayEndLikeAnUnfinishedFile() throws IOException {
     for (String id : List.of("mail.open", "a.tmp")) {
       Files.writeString(

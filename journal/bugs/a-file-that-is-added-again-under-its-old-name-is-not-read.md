@@ -1,0 +1,13 @@
+# A lake file that was added again under its old name was not read
+
+**Found by** an independent trial of lake sources.
+
+**How it showed.** A table dropped `part-0.parquet` and imported a new one. The source took nothing, and reported success.
+
+**Cause.** Two snapshots' files were matched by path alone.
+
+**Fix.** A file is also its size, and its rows and sequence number in Iceberg, or its time in Delta. Another file at an old path asks for a reload, since the old keys are gone. So does a file whose size is not what its table says. Two cases still look like sound use: an equally large file in Iceberg's format 1, which has no sequence numbers, and an equally large file that overwrites a dropped one before the source has read its keys or seen it added.
+
+**Test.** `IcebergSourceIT.anotherFileAtAnOldPathNeedsAReload`.
+
+**Cost.** Dropping and importing the very same file between two reads also asks for a reload.
