@@ -140,7 +140,7 @@ public final class Branch implements AutoCloseable {
         .values()
         .removeIf(
             lease ->
-                leastEndOfFreshLease(now).isBefore(lease.until())
+                leastEndOfFreshLease(now).isBefore(lease.end())
                     || versions.version(lease.version()).orElse(head).job().equals(head.job()));
     return List.copyOf(leases.keySet());
   }

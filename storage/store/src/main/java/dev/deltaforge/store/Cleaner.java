@@ -13,18 +13,21 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.BatchLog;
+import dev.deltaforge.store.metadata.ClockSetback;
 import dev.deltaforge.store.metadata.MendedTables;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.RetentionState.Progress;
 import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.metadata.StoreLogs;
+import dev.deltaforge.store.metadata.VersionLog;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,10 +102,11 @@ final class Cleaner {
     // Version 0 is the empty one of a new store, and nobody counts it.
     long keptBefore = Math.max(logs.versions().after(0), before.oldestKept());
     Version head = logs.versions().head();
+    before = withClock(before, head);
     long counted =
         upTo >= head.number() ? head.number() : logs.versions().isSkipped(upTo) ? 0 : upTo;
     long byCount = logs.versions().step(counted, 1L - retention.versions());
-    long due = oldestWanted(retention, before.oldestKept(), byCount, counted);
+    long due = oldestWanted(retention, before, byCount, counted);
     long wanted =
         due <= before.oldestKept() || isHeld(options, before)
             ? Math.min(due, before.oldestKept())
@@ -159,6 +163,14 @@ final class Cleaner {
     return new CleanUp(fenced.oldestKept(), expired, deleted);
   }
 
+  /** Commits what has become of the storage's clock, before anything is judged by it. */
+  private RetentionState withClock(RetentionState state, Version head) {
+    Optional<ClockSetback> found = ClockSetback.find(logs, state, head.number());
+    return state.withClockAt(now, found).equals(state)
+        ? state
+        : logs.retentionState().update(latest -> latest.withClockAt(now, found));
+  }
+
   /**
    * A version that a lease holds has not expired. If its entry is damaged, the lease keeps no
    * batch.
@@ -191,36 +203,47 @@ final class Cleaner {
         .filter(it -> logs.versions().countBetween(it.version(), head) <= it.limit().versions())
         .filter(
             it ->
-                !isOlderThan(
-                    Duration.ofSeconds(it.limit().seconds()),
-                    logs.versions().after(it.version()),
-                    head))
+                oldestByAge(Duration.ofSeconds(it.limit().seconds()), state, it.version(), head)
+                    == it.version())
         .mapToLong(Registry.Position::version)
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
-  /** A version's age counts from when the next one replaced it. */
-  private long oldestWanted(Retention retention, long oldestKept, long byCount, long head) {
+  private long oldestWanted(Retention retention, RetentionState state, long byCount, long head) {
     if (retention.age().isZero()) {
       return byCount;
     }
-    long oldest = oldestKept;
-    while (oldest < byCount && isOlderThan(retention.age(), logs.versions().after(oldest), head)) {
-      oldest = logs.versions().after(oldest);
+    long oldest = state.oldestKept();
+    while (oldest < byCount) {
+      long next = oldestByAge(retention.age(), state, oldest, head);
+      if (next == oldest) {
+        break;
+      }
+      oldest = Math.min(next, byCount);
     }
     return oldest;
   }
 
-  private boolean isOlderThan(Duration age, long version, long head) {
-    for (long number = version; number <= head; number = logs.versions().after(number)) {
-      Instant published = logs.versions().publishedByEitherClock(number).orElse(null);
+  /**
+   * Returns {@code version}, unless it was replaced longer ago than {@code age}. Then it returns
+   * the later version whose time shows that.
+   */
+  private long oldestByAge(Duration age, RetentionState state, long version, long head) {
+    VersionLog versions = logs.versions();
+    for (long next = versions.after(version); next <= head; next = versions.after(next)) {
+      Instant published = versions.publishedByEitherClock(next).orElse(null);
+      if (published == null) {
+        return next;
+      }
       // A time that is still to come is a fast clock's, and the next version's stands in for it.
-      if (published == null || !published.isAfter(now)) {
-        return published == null || Duration.between(published, now).compareTo(age) > 0;
+      if (!published.isAfter(now)) {
+        Instant since =
+            state.setback() == null ? published : state.setback().dating(next, published);
+        return Duration.between(since, now).compareTo(age) > 0 ? next : version;
       }
     }
-    return false;
+    return version;
   }
 
   /** If an older version is damaged, the one before it keeps all its own files. */

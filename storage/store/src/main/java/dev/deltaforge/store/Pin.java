@@ -94,7 +94,8 @@ public final class Pin implements AutoCloseable {
             scope == Scope.ALL_VERSIONS,
             scope == Scope.LATER_BATCHES,
             null,
-            lease.toSeconds());
+            lease.toSeconds(),
+            null);
     retentionState.update(before -> before.withPin(name, next)).checkKept(version);
   }
 

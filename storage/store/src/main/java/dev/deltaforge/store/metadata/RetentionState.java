@@ -6,9 +6,11 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 
@@ -25,6 +27,7 @@ import java.util.function.LongUnaryOperator;
  * @param checkpoints the full versions, or null while every version is one
  * @param policy what servers were last told to keep, or null if they never were
  * @param registry the consumers and connectors, or null if there are none
+ * @param setback null unless the storage's clock was ever seen to go back
  */
 // Format 7 kept these for the replay of a restore.
 @JsonIgnoreProperties("notes")
@@ -36,15 +39,22 @@ public record RetentionState(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, RollbackLease> holds,
     @JsonInclude(JsonInclude.Include.NON_NULL) FullVersions checkpoints,
     @JsonInclude(JsonInclude.Include.NON_NULL) Policy policy,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Registry registry) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) Registry registry,
+    @JsonInclude(JsonInclude.Include.NON_NULL) ClockSetback setback) {
   /** How long a branch's lease lasts from its last renewal. */
   public static final Duration BRANCH_LEASE = Duration.ofMinutes(10);
 
-  private static final Duration CLOCKS_MAY_DIFFER = Duration.ofMinutes(1);
-
   static final RetentionState NEW =
       new RetentionState(
-          0, Map.of(), new Progress(0, 0, 0, null), ArchivedIds.NONE, Map.of(), null, null, null);
+          0,
+          Map.of(),
+          new Progress(0, 0, 0, null),
+          ArchivedIds.NONE,
+          Map.of(),
+          null,
+          null,
+          null,
+          null);
 
   public RetentionState {
     holds = holds == null ? Map.of() : holds;
@@ -66,6 +76,8 @@ public record RetentionState(
    *     the branch has tried to publish, or 0. Once it has tried, the lease outlasts its time until
    *     the fence can pass that version in one step.
    * @param seconds the length for which it was taken, or null in an earlier format
+   * @param earlierEnd null, unless {@code until} is further off than that length. Then either its
+   *     taker's clock was fast or the cleaner's is slow, so this end counts only while that is so
    */
   @JsonIgnoreProperties("scratch") // Format 7 wrote this.
   public record Lease(
@@ -75,9 +87,10 @@ public record RetentionState(
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean freezes,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsBatches,
       @JsonInclude(JsonInclude.Include.NON_NULL) Long branchAim,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Long seconds) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) Long seconds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Instant earlierEnd) {
     public static Lease ofBranch(long base, Instant until, long aim) {
-      return new Lease(base, until, false, false, false, aim, BRANCH_LEASE.toSeconds());
+      return new Lease(base, until, false, false, false, aim, BRANCH_LEASE.toSeconds(), null);
     }
 
     private Lease lapsed() {
@@ -85,15 +98,31 @@ public record RetentionState(
     }
 
     public Lease endingAt(Instant end) {
-      return new Lease(version, end, halts, freezes, keepsBatches, branchAim, seconds);
+      return new Lease(version, end, halts, freezes, keepsBatches, branchAim, seconds, null);
     }
 
-    /** A lease that ends further off than its length was taken under a fast clock. */
+    /** Returns when its time runs out, as the last clean-up saw it. */
+    public Instant end() {
+      return earlierEnd == null ? until : earlierEnd;
+    }
+
     private Lease asSeenAt(Instant now) {
+      if (!isTooFarOff(until, now)) {
+        return endingAt(until);
+      }
+      Instant end = isTooFarOff(end(), now) ? now.plusSeconds(seconds) : end();
+      return new Lease(version, until, halts, freezes, keepsBatches, branchAim, seconds, end);
+    }
+
+    private boolean isTooFarOff(Instant end, Instant now) {
       return seconds != null
-              && Duration.between(now, until).minus(CLOCKS_MAY_DIFFER).toSeconds() > seconds
-          ? endingAt(now.plusSeconds(seconds))
-          : this;
+          && Duration.between(now, end).minus(ClockSetback.CLOCKS_MAY_DIFFER).toSeconds() > seconds;
+    }
+
+    private Lease countingFrom(Instant now) {
+      boolean stays =
+          seconds == null || equals(lapsed()) || until.isAfter(now.plusSeconds(seconds));
+      return stays ? this : endingAt(now.plusSeconds(seconds));
     }
 
     /** Returns the version that the fence must be able to reach before this lease can end. */
@@ -140,11 +169,13 @@ public record RetentionState(
 
   public RetentionState withRegistry(Registry next) {
     Registry saved = next.equals(Registry.EMPTY) ? null : next;
-    return new RetentionState(oldestKept, pins, done, ids, holds, checkpoints, policy, saved);
+    return new RetentionState(
+        oldestKept, pins, done, ids, holds, checkpoints, policy, saved, setback);
   }
 
   public RetentionState withPolicy(Policy next) {
-    return new RetentionState(oldestKept, pins, done, ids, holds, checkpoints, next, registry);
+    return new RetentionState(
+        oldestKept, pins, done, ids, holds, checkpoints, next, registry, setback);
   }
 
   /** Gives up the full versions before {@code head} that no pin and no bound on reads needs. */
@@ -158,7 +189,21 @@ public record RetentionState(
         fullVersionsOrAll().advancedTo(head, oldestKept, boundedFrom, pinned, hasDelta, after);
     return fewer.equals(fullVersionsOrAll())
         ? this
-        : new RetentionState(oldestKept, pins, done, ids, holds, fewer, policy, registry);
+        : new RetentionState(oldestKept, pins, done, ids, holds, fewer, policy, registry, setback);
+  }
+
+  /** Notes a setback that was just found, and whether the clock has made up for the last one. */
+  public RetentionState withClockAt(Instant now, Optional<ClockSetback> found) {
+    // Until a sweep ends, each clean-up finds the same one.
+    ClockSetback last =
+        found.filter(it -> setback == null || it.version() > setback.version()).orElse(setback);
+    Map<String, Lease> leases = new HashMap<>(pins);
+    if (last != null && last.caughtUp() == null && now.isAfter(last.from())) {
+      last = new ClockSetback(last.from(), last.version(), now);
+      leases.replaceAll((name, lease) -> lease.countingFrom(now));
+    }
+    return new RetentionState(
+        oldestKept, leases, done, ids, holds, checkpoints, policy, registry, last);
   }
 
   /** Throws {@code EXPIRED} if the version is behind the fence. */
@@ -185,23 +230,24 @@ public record RetentionState(
     needed.values().removeIf(lease -> lease.lastPlace <= publishedInput);
     long allowed =
         needed.values().stream().mapToLong(RollbackLease::version).reduce(wanted, Math::min);
-    long fence = Math.max(oldestKept, fenceAllowedByLeases(allowed, now));
+    long fence = Math.max(oldestKept, fenceAllowedBy(live.values(), allowed, now));
     live.values().removeIf(lease -> hasEnded(lease, now, fence));
-    return new RetentionState(fence, live, done, ids, needed, checkpoints, policy, registry);
+    return new RetentionState(
+        fence, live, done, ids, needed, checkpoints, policy, registry, setback);
   }
 
   /** A lease that holds the fence back may keep that of an earlier branch from ending. */
-  private long fenceAllowedByLeases(long wanted, Instant now) {
+  private long fenceAllowedBy(Collection<Lease> leases, long wanted, Instant now) {
     long allowed =
-        pins.values().stream()
+        leases.stream()
             .filter(lease -> !hasEnded(lease, now, Math.max(oldestKept, wanted)))
             .mapToLong(Lease::version)
             .reduce(wanted, Math::min);
-    return allowed == wanted ? wanted : fenceAllowedByLeases(allowed, now);
+    return allowed == wanted ? wanted : fenceAllowedBy(leases, allowed, now);
   }
 
   private static boolean hasEnded(Lease lease, Instant now, long fence) {
-    return lease.until.isBefore(now) && lease.lastsUntilVersion() <= fence;
+    return lease.end().isBefore(now) && lease.lastsUntilVersion() <= fence;
   }
 
   /** Returns the leases of branches, by their names. */
@@ -223,26 +269,29 @@ public record RetentionState(
     }
     Map<String, Lease> more = new HashMap<>(pins);
     more.put(name, lease);
-    return new RetentionState(oldestKept, more, done, ids, holds, checkpoints, policy, registry);
+    return new RetentionState(
+        oldestKept, more, done, ids, holds, checkpoints, policy, registry, setback);
   }
 
   /** Makes the time of these leases run out. The next clean-up that may end them does so. */
   public RetentionState lapsing(List<String> names) {
     Map<String, Lease> after = new HashMap<>(pins);
     names.forEach(name -> after.computeIfPresent(name, (same, lease) -> lease.lapsed()));
-    return new RetentionState(oldestKept, after, done, ids, holds, checkpoints, policy, registry);
+    return new RetentionState(
+        oldestKept, after, done, ids, holds, checkpoints, policy, registry, setback);
   }
 
   /** Ends every lease, and expires all versions before this one. */
   public RetentionState keepingOnly(long version) {
     return new RetentionState(
-        version, Map.of(), done, ids, Map.of(), checkpoints, policy, registry);
+        version, Map.of(), done, ids, Map.of(), checkpoints, policy, registry, setback);
   }
 
   public RetentionState withoutPin(String name) {
     Map<String, Lease> fewer = new HashMap<>(pins);
     fewer.remove(name);
-    return new RetentionState(oldestKept, fewer, done, ids, holds, checkpoints, policy, registry);
+    return new RetentionState(
+        oldestKept, fewer, done, ids, holds, checkpoints, policy, registry, setback);
   }
 
   /** Adds or replaces a rollback lease, unless its version has expired. */
@@ -252,13 +301,15 @@ public record RetentionState(
     }
     Map<String, RollbackLease> more = new HashMap<>(holds);
     more.put(name, lease);
-    return new RetentionState(oldestKept, pins, done, ids, more, checkpoints, policy, registry);
+    return new RetentionState(
+        oldestKept, pins, done, ids, more, checkpoints, policy, registry, setback);
   }
 
   public RetentionState withoutRollbackLease(String name) {
     Map<String, RollbackLease> fewer = new HashMap<>(holds);
     fewer.remove(name);
-    return new RetentionState(oldestKept, pins, done, ids, fewer, checkpoints, policy, registry);
+    return new RetentionState(
+        oldestKept, pins, done, ids, fewer, checkpoints, policy, registry, setback);
   }
 
   /** Ends a rollback lease at {@code lastPlace}, unless it has ended or ends sooner. */
@@ -284,13 +335,15 @@ public record RetentionState(
             made.fullVersionsOrAll().revision() > done.fullVersionsOrAll().revision()
                 ? made.checkpoints
                 : done.checkpoints);
-    return new RetentionState(oldestKept, pins, both, ids, holds, checkpoints, policy, registry);
+    return new RetentionState(
+        oldestKept, pins, both, ids, holds, checkpoints, policy, registry, setback);
   }
 
   /** Replaces the archived ids, unless another cleaner has since replaced {@code before}. */
   public RetentionState replacing(ArchivedIds before, ArchivedIds after) {
     return ids.equals(before)
-        ? new RetentionState(oldestKept, pins, done, after, holds, checkpoints, policy, registry)
+        ? new RetentionState(
+            oldestKept, pins, done, after, holds, checkpoints, policy, registry, setback)
         : this;
   }
 }

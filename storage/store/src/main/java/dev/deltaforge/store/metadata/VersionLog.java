@@ -93,11 +93,16 @@ public final class VersionLog {
     return log.writtenAt(log.peek());
   }
 
+  /** Returns when a version was written, by the storage's clock. */
+  Optional<Instant> writtenAt(long number) {
+    return log.writtenAt(slotOf(number));
+  }
+
   /** Returns the later of a version's times, by its publisher's clock and by the storage's. */
   public Optional<Instant> publishedByEitherClock(long number) {
     return version(number)
         .map(Version::published)
-        .map(own -> log.writtenAt(slotOf(number)).filter(own::isBefore).orElse(own));
+        .map(own -> writtenAt(number).filter(own::isBefore).orElse(own));
   }
 
   /** As {@link #head}. See {@link CommitLog#headUnshared}. */
