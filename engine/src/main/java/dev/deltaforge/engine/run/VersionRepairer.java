@@ -8,18 +8,20 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.TableWalk;
+import dev.deltaforge.store.TableWalk.Step;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Segment;
-import dev.deltaforge.zset.SignedSegments;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,10 +35,20 @@ public final class VersionRepairer {
   /** Each repair costs a full run. A file that is in both a base and a delta needs two repairs. */
   private static final int MOST_VERSIONS = 2;
 
+  /** The segments of so many versions are read at once. */
+  private static final int VERSIONS_IN_A_CHECK = 1024;
+
   private final Store store;
   private final Run run;
   private final Function<Version, JobCode> makerOf;
-  private final Set<Segment> sound = new HashSet<>();
+
+  /**
+   * The segments of the last whole step, if they were sound. Those of the next are much the same.
+   */
+  private Set<Segment> sound = Set.of();
+
+  /** Damage to a later version, which the version at hand shares. */
+  private Optional<DamagedFileException> inherited = Optional.empty();
 
   /**
    * {@code makerOf} is asked only for damaged versions, and may give a job that did not make one.
@@ -47,58 +59,84 @@ public final class VersionRepairer {
     this.run = run;
   }
 
-  /** Starts again whenever clean-up takes a version that it was reading. */
+  /** Ends early at a version that clean-up takes, since all older ones are gone too. */
   public void repairBefore(long head) {
-    while (true) {
-      long oldest = store.kept().oldest();
-      try {
-        repairKeptBefore(head);
-        return;
-      } catch (DeltaForgeException e) {
-        if (e.code() != ErrorCode.EXPIRED || store.kept().oldest() == oldest) {
-          throw e;
+    try {
+      long after = head;
+      for (int repaired = 0; ; repaired++) {
+        Optional<Repair> next = nextRepairBefore(after);
+        if (next.isEmpty()) {
+          return;
         }
+        Repair repair = next.get();
+        after = repair.version.number();
+        if (repaired == MOST_VERSIONS) {
+          LOG.warn("Version {} cannot be read yet. Make another full run.", after);
+          return;
+        }
+        LOG.warn("The tables of version {} are computed again. {}", after, repair.reason);
+        store.kept().mended().save(after, folder -> tablesOf(repair.version, repair.maker, folder));
+      }
+    } catch (DeltaForgeException e) {
+      if (e.code() != ErrorCode.EXPIRED) {
+        throw e;
       }
     }
   }
 
-  private void repairKeptBefore(long head) {
-    List<Version> older =
-        store.kept().history(Integer.MAX_VALUE).stream().filter(it -> it.number() < head).toList();
-    if (damageIn(older).isEmpty()) {
-      return;
+  private record Repair(Version version, JobCode maker, String reason) {}
+
+  private Optional<Repair> nextRepairBefore(long after) {
+    TableWalk walk = store.kept().walk();
+    inherited = Optional.empty();
+    long oldest = Math.max(1, store.kept().oldest());
+    for (long number = store.numberBefore(after); number >= oldest; ) {
+      List<Step> steps = new ArrayList<>();
+      try {
+        for (;
+            number >= oldest && steps.size() < VERSIONS_IN_A_CHECK;
+            number = store.numberBefore(number)) {
+          steps.add(walk.stepTo(number));
+        }
+      } catch (DeltaForgeException e) {
+        if (e.code() != ErrorCode.EXPIRED) {
+          throw e;
+        }
+        oldest = Long.MAX_VALUE;
+      }
+      if (inherited.isPresent() || damageIn(steps).isPresent()) {
+        for (Step step : steps) {
+          Optional<Repair> repair = repairOf(step);
+          if (repair.isPresent()) {
+            return repair;
+          }
+        }
+      }
     }
-    int repaired = 0;
-    for (Version version : older) {
-      // A whole folder is gone if clean-up came between, or a plain copy left derived state out.
-      // There each version would cost a full run, so only those that consumers need are repaired.
-      Optional<DamagedFileException> damage =
-          damageIn(List.of(version))
-              .filter(
-                  it ->
-                      isConsumed(version)
-                          || store.storage().status(Folders.parentOf(it.path())).isPresent());
-      if (damage.isEmpty()) {
-        continue;
-      }
-      JobCode maker = makerOf.apply(version);
-      if (!maker.identity().equals(version.job())) {
-        LOG.warn(
-            "Version {} stays unreadable, since its job cannot be loaded as it was. {}",
-            version.number(),
-            damage.get().getMessage());
-        continue;
-      }
-      if (repaired++ == MOST_VERSIONS) {
-        LOG.warn("Version {} cannot be read yet. Make another full run.", version.number());
-        return;
-      }
+    return Optional.empty();
+  }
+
+  private Optional<Repair> repairOf(Step step) {
+    inherited = damageIn(List.of(step)).or(() -> inherited.filter(it -> !step.isWhole()));
+    if (inherited.isEmpty()) {
+      return Optional.empty();
+    }
+    DamagedFileException damage = inherited.get();
+    Version version = store.version(step.version());
+    // A whole folder is gone if clean-up came between, or a plain copy left derived state out.
+    // There each version would cost a full run, so only those that consumers need are repaired.
+    if (!isConsumed(version) && store.storage().status(Folders.parentOf(damage.path())).isEmpty()) {
+      return Optional.empty();
+    }
+    JobCode maker = makerOf.apply(version);
+    if (!maker.identity().equals(version.job())) {
       LOG.warn(
-          "The tables of version {} are computed again. {}",
+          "Version {} stays unreadable, since its job cannot be loaded as it was. {}",
           version.number(),
-          damage.get().getMessage());
-      store.kept().mended().save(version.number(), folder -> tablesOf(version, maker, folder));
+          damage.getMessage());
+      return Optional.empty();
     }
+    return Optional.of(new Repair(version, maker, damage.getMessage()));
   }
 
   private boolean isConsumed(Version version) {
@@ -106,28 +144,27 @@ public final class VersionRepairer {
         .anyMatch(it -> it.version() == version.number());
   }
 
-  /** Reads the segments of these versions' tables that have not been read yet. */
-  private Optional<DamagedFileException> damageIn(List<Version> versions) {
-    StateEdit edit = new StateEdit(State.EMPTY);
-    long oldest = store.kept().oldest();
-    for (Version version : versions) {
-      for (Table table : version.number() < oldest ? List.<Table>of() : version.tables()) {
-        SignedSegments all = store.kept().table(version.number(), table.name());
-        edit.add(
-            Table.setOf(table.name()),
-            Stream.concat(all.added().stream(), all.subtracted().stream())
-                .filter(segment -> !sound.contains(segment))
-                .toList());
-      }
+  private Optional<DamagedFileException> damageIn(List<Step> steps) {
+    StateEdit unread = new StateEdit(State.EMPTY);
+    Set<Segment> seen = new HashSet<>(sound);
+    for (Step step : steps) {
+      step.sets().forEach((set, all) -> unread.add(set, all.stream().filter(seen::add).toList()));
     }
-    State unread = edit.finish();
     try {
-      run.compactor().check(unread);
-      unread.sets().values().forEach(sound::addAll);
-      return Optional.empty();
+      run.compactor().check(unread.finish());
     } catch (DamagedFileException e) {
       return Optional.of(e);
     }
+    steps.stream()
+        .filter(Step::isWhole)
+        .reduce((later, earlier) -> earlier)
+        .ifPresent(
+            last ->
+                sound =
+                    last.sets().values().stream()
+                        .flatMap(List::stream)
+                        .collect(Collectors.toSet()));
+    return Optional.empty();
   }
 
   private State tablesOf(Version version, JobCode maker, String folder) {

@@ -43,7 +43,9 @@ public final class BundleSweep {
     List<Deployment> newestFirst =
         Deployment.of(store).map(Deployment::andEarlier).orElse(List.of());
     // If a job was deployed several times, only the last of those is sure to have its files.
-    return store.kept().history(Integer.MAX_VALUE).stream()
+    return store
+        .kept()
+        .newestFirst()
         .map(Version::job)
         .distinct()
         .flatMap(job -> newestFirst.stream().filter(it -> job.equals(it.rollout().job())).limit(1))

@@ -26,7 +26,9 @@ public final class Responses {
   }
 
   static void bytes(Context request, String type, byte[] body) throws IOException {
-    request.contentType(type).res().setContentLength(body.length);
+    if (!request.res().isCommitted()) {
+      request.contentType(type).res().setContentLength(body.length);
+    }
     request.res().getOutputStream().write(body);
   }
 

@@ -109,7 +109,8 @@ public final class TableRoutes implements AutoCloseable {
                 request.pathParam("table"),
                 given.all("key"),
                 given.number("before").orElse(Long.MAX_VALUE),
-                given.count("limit", USUAL_CHANGES, MOST_CHANGES)));
+                given.count("limit", USUAL_CHANGES, MOST_CHANGES),
+                new ClientProbe(request)));
   }
 
   /** Nobody has approved these rows, so readers may not see them. */

@@ -320,7 +320,7 @@ public class LocalService implements Service {
   @Override
   public RowLog log(String table, List<String> key, long before, int limit) {
     store.succession().requireCurrent();
-    return new RowHistory(store, tables()).of(table, key, before, limit);
+    return new RowHistory(store, tables()).of(table, key, before, limit, () -> {});
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.deltaforge.store.metadata.FullVersions;
 import dev.deltaforge.store.metadata.MendedTables;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
+import dev.deltaforge.store.metadata.TableDelta;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Reads versions that clean-up may expire at any moment. A read takes no lock. If it finds a file
@@ -80,11 +82,7 @@ public final class KeptVersions {
   public SignedSegments table(long version, String name) {
     requirePublished(version);
     long base = baseOf(version);
-    return mended
-        .firstIn(
-            version,
-            Long.MAX_VALUE,
-            copy -> isOfThisStore(copy) && deltasLead(version, copy.version()))
+    return mendedFor(version)
         .map(copy -> tableFrom(copy.version(), copy.tables(), version, name))
         .orElseGet(() -> tableFrom(base, version, name));
   }
@@ -127,7 +125,28 @@ public final class KeptVersions {
 
   /** Returns whether a version's tables were computed again after damage. */
   public boolean isMended(long version) {
-    return mended.firstIn(version, version, this::isOfThisStore).isPresent();
+    return mendedAt(version).isPresent();
+  }
+
+  /** Returns a walk for whoever wants the tables of many versions. */
+  public TableWalk walk() {
+    return new TableWalk(this, logs);
+  }
+
+  Optional<MendedTables.Copy> mendedAt(long version) {
+    return mended.firstIn(version, version, this::isOfThisStore);
+  }
+
+  /** Returns the mended tables that a version is read from: its own, or a later one's. */
+  Optional<MendedTables.Copy> mendedFor(long version) {
+    return mended.firstIn(
+        version,
+        Long.MAX_VALUE,
+        copy -> isOfThisStore(copy) && deltasLead(version, copy.version()));
+  }
+
+  TableDelta deltaFor(long version, long later) {
+    return entryFor(version, later, logs.versions()::delta);
   }
 
   /** A delta's files stay for as long as the version before it is kept. */
@@ -218,14 +237,15 @@ public final class KeptVersions {
 
   /** Returns at most {@code limit} of them, newest first, and never the empty version 0. */
   public List<Version> history(int limit) {
+    return newestFirst().limit(limit).toList();
+  }
+
+  /** As {@link #history}, but reads each when it is asked for. */
+  public Stream<Version> newestFirst() {
     long oldest = Math.max(1, oldest());
-    long head = logs.versions().head().number();
-    List<Version> history = new ArrayList<>();
-    long first = Math.max(oldest, logs.versions().step(head, 1L - limit));
-    for (long number = head; number >= first; number = logs.versions().before(number)) {
-      logs.versions().version(number).ifPresent(history::add);
-    }
-    return history;
+    return Stream.iterate(
+            logs.versions().head().number(), it -> it >= oldest, logs.versions()::before)
+        .flatMap(number -> logs.versions().version(number).stream());
   }
 
   /** Returns the confirmed number of the oldest version that has not expired. */
@@ -238,7 +258,7 @@ public final class KeptVersions {
     logs.retentionState().get().checkKept(version);
   }
 
-  private static long baseIn(RetentionState retentionState, long version) {
+  static long baseIn(RetentionState retentionState, long version) {
     retentionState.checkKept(version);
     return retentionState.fullVersionsOrAll().baseOf(version);
   }
@@ -258,7 +278,7 @@ public final class KeptVersions {
     for (long later = logs.versions().after(version);
         later <= base;
         later = logs.versions().after(later)) {
-      since.addAll(entryFor(version, later, logs.versions()::delta).segments(set));
+      since.addAll(deltaFor(version, later).segments(set));
     }
     return since;
   }

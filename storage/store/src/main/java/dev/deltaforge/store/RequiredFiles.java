@@ -96,14 +96,11 @@ public final class RequiredFiles {
    */
   public Set<Segment> olderTables(Consumer<DamagedFileException> damage) {
     Set<Segment> segments = new HashSet<>();
+    TableWalk walk = store.kept().walk();
     forEachKept(
         olderVersions(),
         damage,
-        version ->
-            store
-                .version(version)
-                .tables()
-                .forEach(it -> segments.addAll(store.kept().table(version, it.name()).all())));
+        version -> walk.stepTo(version).sets().values().forEach(segments::addAll));
     return segments;
   }
 

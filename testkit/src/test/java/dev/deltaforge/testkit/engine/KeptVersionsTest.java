@@ -15,6 +15,8 @@ import dev.deltaforge.formats.export.Exporter;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.store.Retention;
+import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.Folders;
@@ -32,6 +34,7 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -239,6 +242,40 @@ class KeptVersionsTest {
 
       assertThat(others.kept().oldest()).isEqualTo(3);
       assertThat(answersOf(others, uncached, 3)).isEqualTo(answers);
+    }
+  }
+
+  @Test
+  void theCheckOfOlderVersionsReadsEachAFewTimes() {
+    int versions = 300;
+    Store plain = Drivers.newStore(folder, 1);
+    AtomicLong calls = new AtomicLong();
+    Storage counted =
+        Intercepted.storage(
+            (proxy, method, arguments) -> {
+              calls.incrementAndGet();
+              try {
+                return method.invoke(plain.storage(), arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+    try (JobDriver driver =
+        new JobDriver(
+            new Pages(new AtomicLong()),
+            Store.open(counted),
+            new ThreadRunner(plain.storage(), 1))) {
+      for (int version = 1; version <= versions; version++) {
+        driver.submit("pages", Pages.range(version, version + 1, Change::upsert));
+        driver.run(version == 1 ? Mode.FULL : Mode.INCREMENTAL);
+      }
+      plain.clean(RetentionOptions.of(new Retention(2, Duration.ofDays(1))));
+      driver.run(Mode.FULL);
+      calls.set(0);
+
+      driver.engine().mendBefore(versions + 1, version -> driver.job());
+
+      assertThat(calls).hasValueBetween(versions, 20L * versions);
     }
   }
 

@@ -10,9 +10,11 @@ import dev.deltaforge.store.model.Version;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The tables of older versions that were computed again, because a file that they were read from is
@@ -54,6 +56,11 @@ public record MendedTables(Storage storage) {
         .flatMap(folder -> read(folder).stream())
         .filter(fits)
         .findFirst();
+  }
+
+  /** Returns the versions that may have a copy. */
+  public Set<Long> versions() {
+    return folders(number -> true).stream().map(Folders::numberIn).collect(Collectors.toSet());
   }
 
   public List<String> garbage(long oldestKept) {

@@ -9,6 +9,7 @@ import dev.deltaforge.errors.Names;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 
 /**
@@ -80,6 +81,10 @@ public record Version(
 
   private static String idOf(long bits) {
     return HexFormat.of().toHexDigits(bits);
+  }
+
+  public Optional<Table> findTable(String name) {
+    return tables.stream().filter(it -> it.name().equals(name)).findAny();
   }
 
   /** Returns the table called {@code name}, or fails naming the nearest real one. */

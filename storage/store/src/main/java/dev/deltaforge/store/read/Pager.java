@@ -179,6 +179,20 @@ final class Pager {
       }
     }
 
+    /** Throws {@code BAD_USAGE} unless rows of the table can have this key. */
+    static void requireFit(Table table, List<String> key) {
+      var unused = new KeyPrefixes(table, key, 1);
+    }
+
+    static boolean fit(Table table, List<String> key) {
+      try {
+        requireFit(table, key);
+        return true;
+      } catch (DeltaForgeException misfit) {
+        return false;
+      }
+    }
+
     /** Returns a partition, and the bytes that follow it in every row under the key. */
     RowWriter prefix() {
       RowWriter prefix = new RowWriter();

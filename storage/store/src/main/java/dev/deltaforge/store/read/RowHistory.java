@@ -10,7 +10,6 @@ import dev.deltaforge.errors.Usage;
 import dev.deltaforge.protocol.RowLog;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.SourceMove;
-import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -25,12 +24,16 @@ public record RowHistory(Store store, TableReader tables) {
   private static final int MOST_LINES = 40;
   private static final int MOST_BYTES = 256 << 10;
 
-  /** Returns the newest {@code limit} changes in the versions below {@code before}. */
-  public RowLog of(String table, List<String> key, long before, int limit) {
+  /**
+   * Returns the newest {@code limit} changes in the versions below {@code before}.
+   *
+   * @param atEachVersion may end the search by throwing
+   */
+  public RowLog of(String table, List<String> key, long before, int limit, Runnable atEachVersion) {
     Usage.require(
         !key.isEmpty(), "Name a key, or its first fields. For a whole table, use changes.");
     Version head = store.head();
-    var unused = head.table(table);
+    Pager.KeyPrefixes.requireFit(head.table(table), key);
     List<RowLog.Entry> entries = new ArrayList<>();
     long number = head.number();
     while (number > 0 && number >= before) {
@@ -38,6 +41,7 @@ public record RowHistory(Store store, TableReader tables) {
     }
     try {
       for (; number > 0 && entries.size() < limit; number = store.numberBefore(number)) {
+        atEachVersion.run();
         entryOf(table, key, store.version(number)).ifPresent(entries::add);
       }
     } catch (DeltaForgeException e) {
@@ -52,12 +56,16 @@ public record RowHistory(Store store, TableReader tables) {
   private Optional<RowLog.Entry> entryOf(String table, List<String> key, Version version) {
     long from = Math.max(0, store.numberBefore(version.number()));
     Optional<Version> previous = from == 0 ? Optional.empty() : Optional.of(store.version(from));
-    if (find(table, version).equals(previous.flatMap(it -> find(table, it)))) {
+    if (version.findTable(table).equals(previous.flatMap(it -> it.findTable(table)))) {
+      return Optional.empty();
+    }
+    TableChanges changes = tables.changes(table, from, version.number());
+    if (!changes.fits(key)) {
       return Optional.empty();
     }
     FirstLines lines = new FirstLines();
     try {
-      tables.changes(table, from, version.number()).writeTo(lines, key);
+      changes.writeTo(lines, key);
     } catch (FirstLines.Enough enough) {
       lines.hasMore = true;
     } catch (IOException e) {
@@ -85,10 +93,6 @@ public record RowHistory(Store store, TableReader tables) {
                 .map(it -> WIRE.read(it.getBytes(UTF_8), JsonNode.class))
                 .toList(),
             lines.hasMore));
-  }
-
-  private static Optional<Table> find(String table, Version version) {
-    return version.tables().stream().filter(it -> it.name().equals(table)).findAny();
   }
 
   /** Keeps whole lines, and stops their writer once it has enough. */

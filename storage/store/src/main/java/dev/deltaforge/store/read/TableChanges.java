@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * What turns a table of one version into that of another, later or earlier. If the table is in only
@@ -25,16 +27,17 @@ import java.util.function.Supplier;
 public final class TableChanges {
   private final VersionTables from;
   private final VersionTables to;
-  private final Optional<TableFiles> before;
-  private final Optional<TableFiles> after;
+  private final Optional<Table> before;
+  private final Optional<Table> after;
   private final Store store;
   private final FileIO files;
 
   TableChanges(String table, VersionTables from, VersionTables to, Store store, FileIO files) {
     this.from = from;
     this.to = to;
-    this.before = from.find(table);
-    this.after = before.isEmpty() ? Optional.of(to.table(table)) : to.find(table);
+    this.before = from.version().findTable(table);
+    this.after =
+        before.isEmpty() ? Optional.of(to.version().table(table)) : to.version().findTable(table);
     this.store = store;
     this.files = files;
   }
@@ -50,13 +53,23 @@ public final class TableChanges {
    * whoever reads them must be told.
    */
   public void writeTo(OutputStream lines, List<String> key) throws IOException {
+    if (!fits(key)) {
+      Pager.KeyPrefixes.requireFit(after.or(() -> before).orElseThrow(), key);
+    }
     try (SegmentReader reader = new SegmentReader(files);
         JsonGenerator out = RowJson.generator(lines)) {
       if (keepsItsLayout()) {
         write(before, after, key, reader, out);
       } else {
-        write(before, Optional.empty(), key, reader, out);
-        write(Optional.empty(), after, key, reader, out);
+        // A key that fits one layout alone has no rows in the other.
+        write(
+            before.filter(it -> Pager.KeyPrefixes.fit(it, key)),
+            Optional.empty(),
+            key,
+            reader,
+            out);
+        write(
+            Optional.empty(), after.filter(it -> Pager.KeyPrefixes.fit(it, key)), key, reader, out);
       }
     }
   }
@@ -70,20 +83,17 @@ public final class TableChanges {
   public void writeUpsertsTo(OutputStream lines, List<String> fields) throws IOException {
     long start = from.version().number();
     Optional<KeyChanges> upserts =
-        after
-            .map(TableFiles::table)
-            .map(
-                table ->
-                    KeyChanges.of(
-                        store,
-                        table,
-                        Projection.shapeOf(table, fields),
-                        keepsItsLayout() ? start : 0,
-                        to.version().number()));
+        after.map(
+            table ->
+                KeyChanges.of(
+                    store,
+                    table,
+                    Projection.shapeOf(table, fields),
+                    keepsItsLayout() ? start : 0,
+                    to.version().number()));
     Optional<KeyChanges> oldLayout =
         before
             .filter(it -> !keepsItsLayout())
-            .map(TableFiles::table)
             .map(old -> KeyChanges.of(store, old, followedIn(old, fields), start, 0));
     try (JsonGenerator out = RowJson.generator(lines)) {
       var writer = new UpsertWriter(store, files, out);
@@ -99,52 +109,56 @@ public final class TableChanges {
     return old.shape().names().containsAll(fields) ? Projection.shapeOf(old, fields) : old.shape();
   }
 
+  /** Returns whether either version's table can have rows under the key. */
+  boolean fits(List<String> key) {
+    return Stream.concat(before.stream(), after.stream())
+        .anyMatch(it -> Pager.KeyPrefixes.fit(it, key));
+  }
+
   private boolean keepsItsLayout() {
     return before.map(TableChanges::layout).equals(after.map(TableChanges::layout));
   }
 
   private void write(
-      Optional<TableFiles> old,
-      Optional<TableFiles> next,
+      Optional<Table> old,
+      Optional<Table> next,
       List<String> key,
       SegmentReader reader,
       JsonGenerator out)
       throws IOException {
-    Optional<TableFiles> either = next.or(() -> old);
+    Optional<Table> either = next.or(() -> old);
     if (either.isPresent()) {
       Supplier<SignedSegments> current =
-          () -> segments(refreshed(next, to)).minus(segments(refreshed(old, from)));
+          () -> segments(next, to::refresh).minus(segments(old, from::refresh));
+      // To index an old version's table costs an entry for each later version, so deltas come
+      // first.
       SignedSegments difference =
           old.filter(it -> next.isPresent() && to.isPublished())
               .flatMap(
                   it ->
                       store
                           .kept()
-                          .deltas(
-                              from.version().number(), to.version().number(), it.table().name()))
-              .orElseGet(() -> segments(next).minus(segments(old)));
-      var writer = new ChangeWriter(either.get().table(), reader, difference, current, out);
+                          .deltas(from.version().number(), to.version().number(), it.name()))
+              .orElseGet(() -> segments(next, to::table).minus(segments(old, from::table)));
+      var writer = new ChangeWriter(either.get(), reader, difference, current, out);
       if (key.isEmpty()) {
-        writer.write(either.get().partitions(), digest(next).minus(digest(old)));
+        writer.write(store.partitions(), digest(next).minus(digest(old)));
       } else {
-        writer.writeUnder(key, either.get().partitions());
+        writer.writeUnder(key, store.partitions());
       }
     }
   }
 
-  private static List<Object> layout(TableFiles files) {
-    return List.of(files.table().shape(), files.table().keyFields());
+  private static List<Object> layout(Table table) {
+    return List.of(table.shape(), table.keyFields());
   }
 
-  private static Optional<TableFiles> refreshed(Optional<TableFiles> files, VersionTables of) {
-    return files.map(stale -> of.refresh(stale.table().name()));
+  private static SignedSegments segments(
+      Optional<Table> table, Function<String, TableFiles> files) {
+    return table.map(Table::name).map(files).map(TableFiles::segments).orElse(SignedSegments.EMPTY);
   }
 
-  private static SignedSegments segments(Optional<TableFiles> files) {
-    return files.map(TableFiles::segments).orElse(SignedSegments.EMPTY);
-  }
-
-  private static Digest digest(Optional<TableFiles> files) {
-    return files.map(TableFiles::table).map(Table::digest).orElse(Digest.EMPTY);
+  private static Digest digest(Optional<Table> table) {
+    return table.map(Table::digest).orElse(Digest.EMPTY);
   }
 }

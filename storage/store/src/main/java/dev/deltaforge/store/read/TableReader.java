@@ -310,8 +310,7 @@ public final class TableReader implements AutoCloseable {
     }
 
     Optional<TableFiles> find(String name) {
-      boolean there = version.tables().stream().anyMatch(table -> table.name().equals(name));
-      return there ? Optional.of(table(name)) : Optional.empty();
+      return version.findTable(name).map(it -> table(name));
     }
 
     /** Returns the table in the files that hold it now, or throws {@code EXPIRED}. */
