@@ -107,17 +107,26 @@ class RandomLostFilesTest {
     }
 
     Path restored = folder.resolve("restored-" + copies);
-    JsonNode resend =
-        json(
+    List<Object> restore =
+        new ArrayList<>(
+            List.of(
                 "restore",
                 backup,
                 restored,
                 "--catch-up-from",
                 store,
-                "--take-over",
                 "--salvage",
-                lists)
-            .path("resend");
+                lists,
+                "--json"));
+    boolean hasIds = !repaired.get("lost").toString().contains("ids/");
+    if (hasIds) {
+      restore.add("--take-over");
+    }
+    JsonNode resend = run(restore.toArray()).succeeded().json().path("resend");
+    if (!hasIds) {
+      // Nothing shows that the backup is of the old store's history, so that cannot be sealed.
+      json("restore", backup, restored, "--no-catch-up");
+    }
     Set<String> doubted = new HashSet<>();
     for (JsonNode step : resend.path("steps")) {
       if (step.has("command")) {

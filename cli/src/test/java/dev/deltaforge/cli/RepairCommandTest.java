@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.net.InternetDomainName;
 import dev.deltaforge.examples.webindex.WebIndex;
+import dev.deltaforge.lifecycle.restore.FileRepair;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.blob.BlobFile;
+import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.State;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -149,6 +152,24 @@ class RepairCommandTest {
     Files.delete(store.resolve("logs/%s/0/2".formatted(log)));
     assertThat(run("repair", store, "--from", backup).out())
         .contains("Files fetched: 0. Still lost: 1");
+  }
+
+  @Test
+  void theLastEntryOfALogIsNeverGivenUp() throws IOException {
+    publish(50, 51);
+    Storage disk = Storage.at(store.toString());
+    InvocationHandler silent =
+        (proxy, method, arguments) ->
+            method.getName().equals("isInReach")
+                ? !arguments[0].toString().startsWith("logs/versions/")
+                : method.invoke(disk, arguments);
+
+    try (Store open = Store.open(Intercepted.storage(silent))) {
+      new FileRepair(open, List.of()).giveUp();
+    }
+
+    assertThat(store.resolve("logs/versions/0/1")).doesNotExist();
+    assertThat(store.resolve("logs/versions/0/2")).exists();
   }
 
   @Test

@@ -120,6 +120,16 @@ public final class ReadableLines implements AutoCloseable {
     writeLine(row, stamp);
   }
 
+  /** Returns the order value of the line that {@link #writeRecord} would write. */
+  Stamp valueOf(byte[] row, Stamp stamp) {
+    String field = input.orderField().orElse(Stamp.ARCHIVE_DATE);
+    if (!shape.names().contains(field)) {
+      return stamp;
+    }
+    Stamp held = Stamp.heldBy(shape, in.reset(row, Partitions.PREFIX), field);
+    return stamp.isTime() && held.isOlderThan(stamp) ? stamp : held;
+  }
+
   /** Writes the delete of a routed key. */
   void writeDelete(byte[] key, Stamp stamp) {
     line.truncate(0).writeBytes(key, Partitions.PREFIX, key.length);

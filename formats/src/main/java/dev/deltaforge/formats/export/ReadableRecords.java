@@ -54,6 +54,10 @@ public final class ReadableRecords implements AutoCloseable {
   private final Kept restoredRecords;
   private final Kept restoredQuarantined;
   private final ReadableSet restoredStamps;
+
+  /** The restored store's pending order values that are greater than the old store's. */
+  private final Map<byte[], Stamp> laterPending = new TreeMap<>(Arrays::compareUnsigned);
+
   private final RowReader in = new RowReader();
 
   /** A quarantined record, by the fields of its key. It has no line if it is lost. */
@@ -152,6 +156,14 @@ public final class ReadableRecords implements AutoCloseable {
    */
   public List<Withheld> write() {
     boolean isSnapshot = doubtfulPartitions().isEmpty();
+    if (!isSnapshot) {
+      forEachPendingLine(
+          (key, stamp) -> {
+            if (stampIn(stamps, key).isOlderThan(stamp)) {
+              laterPending.merge(key, stamp, ReadableRecords::greater);
+            }
+          });
+    }
     List<ReadableSet> done = new ArrayList<>();
     Consumer<byte[]> once =
         key -> {
@@ -182,13 +194,7 @@ public final class ReadableRecords implements AutoCloseable {
           });
       done.add(set);
     }
-    forEachPendingLine(
-        (key, stamp) -> {
-          once.accept(key);
-          if (!isSnapshot && stampIn(stamps, key).isOlderThan(stamp)) {
-            lost.accept(key);
-          }
-        });
+    forEachPendingLine((key, stamp) -> once.accept(key));
     return toQuarantine;
   }
 
@@ -197,11 +203,18 @@ public final class ReadableRecords implements AutoCloseable {
     boolean usesFingerprints = !records.rows.isSound(partition) && knowsRecords(partition);
     Optional<Row> current = (usesFingerprints ? fingerprints : records.rows).rowOf(key);
     Optional<Row> withheld = current.isPresent() ? Optional.empty() : withheld(key);
-    Stamp stamp = stampIn(stamps, key);
-    // A rollback has lowered the value, and only a snapshot can do that.
-    boolean isLost = !isSnapshot && stamp.isOlderThan(stampIn(restoredStamps, key));
+    Stamp own = stampIn(stamps, key);
+    Stamp rival =
+        isSnapshot
+            ? Stamp.NONE
+            : greater(stampIn(restoredStamps, key), laterPending.getOrDefault(key, Stamp.NONE));
+    // Only a snapshot can lower a value, as a rollback did. A line without one wins all the same.
+    boolean isLost = own.isOlderThan(rival);
+    Stamp stamp = isLost ? Stamp.NONE : own;
     if (current.isPresent() || withheld.isPresent()) {
-      Optional<byte[]> record = recordLike(current.or(() -> withheld).get(), key);
+      Optional<byte[]> record =
+          recordLike(current.or(() -> withheld).get(), key)
+              .filter(it -> !out.valueOf(it, stamp).isOlderThan(rival));
       record.ifPresent(it -> out.writeRecord(it, stamp));
       isLost |= record.isEmpty();
       withheld.ifPresent(
@@ -248,6 +261,10 @@ public final class ReadableRecords implements AutoCloseable {
     return Optional.empty();
   }
 
+  private static Stamp greater(Stamp one, Stamp later) {
+    return !later.hasValue() || later.isOlderThan(one) ? one : later;
+  }
+
   private static Stamp stampIn(ReadableSet set, byte[] key) {
     return set.rowOf(key)
         .map(it -> Stamp.read(it.row(), key.length, it.length()))
@@ -264,7 +281,7 @@ public final class ReadableRecords implements AutoCloseable {
           lines.merge(
               key,
               PartLayout.stampOf(line.row(), in.position(), line.length()),
-              (one, later) -> later.isOlderThan(one) ? one : later);
+              ReadableRecords::greater);
         }
         lines.forEach(action);
       }

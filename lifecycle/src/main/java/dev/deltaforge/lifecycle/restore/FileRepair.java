@@ -91,7 +91,20 @@ public final class FileRepair {
 
   /** Deletes the files that are out of reach, which runs and restores would wait for. */
   public void giveUp() {
-    storage.delete(lost.stream().filter(this::isOutOfReach).toList());
+    storage.delete(lost.stream().filter(it -> isOutOfReach(it) && !endsALog(it)).toList());
+  }
+
+  /** Without its last entry, a log would silently go back to an earlier state. */
+  private boolean endsALog(String file) {
+    if (!file.startsWith(Folders.LOGS)) {
+      return false;
+    } else if (!Folders.nameOf(file).matches("[0-9]{1,18}")) {
+      return true;
+    }
+    String epoch = Folders.parentOf(file);
+    String next = "/" + (Long.parseLong(Folders.nameOf(file)) + 1);
+    return storage.size(epoch + next).isEmpty()
+        && storage.size(Folders.parentOf(epoch) + next + next).isEmpty();
   }
 
   /** A lost file's disks may yet return, so it must not be replaced by a damaged copy. */
