@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IcebergSourceIT extends LakeSourceContract {
   @Override
@@ -107,7 +108,21 @@ class IcebergSourceIT extends LakeSourceContract {
 
   @Test
   void anotherFileAtAnOldPathNeedsAReload() throws IOException {
-    sql("CREATE TABLE $t (id bigint, text string) USING iceberg");
+    replaceAFileInFormat(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "format 1 has no sequence numbers to tell equally large files apart",
+      withExceptions = AssertionError.class)
+  void soDoesOneInFormat1() throws IOException {
+    replaceAFileInFormat(1);
+  }
+
+  private void replaceAFileInFormat(int version) throws IOException {
+    sql(
+        "CREATE TABLE $t (id bigint, text string) USING iceberg TBLPROPERTIES ('format-version'='%d')"
+            .formatted(version));
     follow(Note.class, "id");
     Path file = home.resolve("lake/db/" + name + "/old/0.parquet");
     String addFiles = "CALL folder.system.add_files('$t', '`parquet`.`%s`')".formatted(file);
@@ -115,7 +130,12 @@ class IcebergSourceIT extends LakeSourceContract {
     sql(addFiles);
     compare("*");
     sql("DELETE FROM $t");
-    export("2L id, 'b' text", file);
+    long size = Files.size(file);
+    int id = 1;
+    do {
+      // A page's checksum has no fixed length.
+      export(++id + "L id, 'a' text", file);
+    } while (Files.size(file) != size);
     sql(addFiles);
 
     assertStops("has another file at");

@@ -10,8 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.connect.ConnectorRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A folder's files count once each, and keep their places. */
 class FolderOrderTest extends FolderCase {
@@ -157,6 +160,18 @@ class FolderOrderTest extends FolderCase {
     }
     write("last.jsonl", "k1000=2", 1);
     assertThat(refusal()).contains("last.jsonl have different records");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "equal times that are finer than a second go by name",
+      withExceptions = AssertionError.class)
+  void filesOfOneTickOfTheClockAreNotTakenByName() throws IOException {
+    for (int part : List.of(9, 10)) {
+      Path file = Files.write(drop.resolve("part-" + part + ".jsonl"), lines("a=" + part));
+      Files.setLastModifiedTime(file, FileTime.fromMillis(1004));
+    }
+    assertThat(refusal()).contains("different records");
   }
 
   @Test
