@@ -6,7 +6,7 @@
 
 **Cause.** Both of a version's times came from the slow clock.
 
-**Fix.** Clean-up notes when the times of the log's entries go back (`ClockSetback`). Once the clock has caught up, the ages of later versions and all leases count anew. Two simpler rules lost. Dating a version by its predecessor fails if that one is a day old, or has expired under the slow clock. Counting a lease's times as evidence would let one machine with a fast clock renew all ages for good.
+**Fix.** Clean-up notes when the times of the log's entries go back (`ClockSetbacks`). Whenever the clock passes such a time again, all ages and leases count anew. Three other rules lost. Remembering only the last setback fails at a second boot. Dating a version by its predecessor fails if that one is a day old, or has expired under the slow clock. Counting a lease's times as evidence would let one machine with a fast clock renew all ages for good.
 
 **Test.** `ClockSetbackTest`, the tests of versions and of a consumer.
 

@@ -13,7 +13,7 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.BatchLog;
-import dev.deltaforge.store.metadata.ClockSetback;
+import dev.deltaforge.store.metadata.ClockSetbacks;
 import dev.deltaforge.store.metadata.MendedTables;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.metadata.RetentionState;
@@ -165,7 +165,7 @@ final class Cleaner {
 
   /** Commits what has become of the storage's clock, before anything is judged by it. */
   private RetentionState withClock(RetentionState state, Version head) {
-    Optional<ClockSetback> found = ClockSetback.find(logs, state, head.number());
+    Optional<Instant> found = ClockSetbacks.find(logs, state, head.number());
     return state.withClockAt(now, found).equals(state)
         ? state
         : logs.retentionState().update(latest -> latest.withClockAt(now, found));
@@ -238,8 +238,7 @@ final class Cleaner {
       }
       // A time that is still to come is a fast clock's, and the next version's stands in for it.
       if (!published.isAfter(now)) {
-        Instant since =
-            state.setback() == null ? published : state.setback().dating(next, published);
+        Instant since = state.setbacksOrNone().dating(published);
         return Duration.between(since, now).compareTo(age) > 0 ? next : version;
       }
     }

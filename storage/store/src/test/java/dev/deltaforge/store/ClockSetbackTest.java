@@ -98,6 +98,20 @@ class ClockSetbackTest {
     assertOldest(RIGHT.plus(Duration.ofHours(25)), Duration.ZERO, 5);
   }
 
+  @Test
+  void aSecondBootWithASlowClockDoesNotHideTheFirst() throws IOException {
+    at(
+        BOOT,
+        store ->
+            store.consumers().save("index", 2, store.version(2).id(), null, Revisions.NONE_SEEN));
+    for (Instant now : List.of(SLOW, SLOW.plus(HOUR), SLOW, SLOW.plus(HOUR).plus(HOUR))) {
+      publish(now, 1);
+      assertOldest(now, Duration.ZERO, 2);
+    }
+
+    assertOldest(RIGHT, Duration.ZERO, 2);
+  }
+
   private void assertOldest(Instant now, Duration age, long expected) throws IOException {
     var options = RetentionOptions.of(new Retention(1, age));
     at(now, store -> assertThat(store.clean(options).oldestKept()).isEqualTo(expected));

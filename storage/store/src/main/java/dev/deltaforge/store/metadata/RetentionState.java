@@ -27,7 +27,7 @@ import java.util.function.LongUnaryOperator;
  * @param checkpoints the full versions, or null while every version is one
  * @param policy what servers were last told to keep, or null if they never were
  * @param registry the consumers and connectors, or null if there are none
- * @param setback null unless the storage's clock was ever seen to go back
+ * @param setbacks null unless the storage's clock was ever seen to go back
  */
 // Format 7 kept these for the replay of a restore.
 @JsonIgnoreProperties("notes")
@@ -40,7 +40,7 @@ public record RetentionState(
     @JsonInclude(JsonInclude.Include.NON_NULL) FullVersions checkpoints,
     @JsonInclude(JsonInclude.Include.NON_NULL) Policy policy,
     @JsonInclude(JsonInclude.Include.NON_NULL) Registry registry,
-    @JsonInclude(JsonInclude.Include.NON_NULL) ClockSetback setback) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) ClockSetbacks setbacks) {
   /** How long a branch's lease lasts from its last renewal. */
   public static final Duration BRANCH_LEASE = Duration.ofMinutes(10);
 
@@ -116,7 +116,8 @@ public record RetentionState(
 
     private boolean isTooFarOff(Instant end, Instant now) {
       return seconds != null
-          && Duration.between(now, end).minus(ClockSetback.CLOCKS_MAY_DIFFER).toSeconds() > seconds;
+          && Duration.between(now, end).minus(ClockSetbacks.CLOCKS_MAY_DIFFER).toSeconds()
+              > seconds;
     }
 
     private Lease countingFrom(Instant now) {
@@ -170,12 +171,12 @@ public record RetentionState(
   public RetentionState withRegistry(Registry next) {
     Registry saved = next.equals(Registry.EMPTY) ? null : next;
     return new RetentionState(
-        oldestKept, pins, done, ids, holds, checkpoints, policy, saved, setback);
+        oldestKept, pins, done, ids, holds, checkpoints, policy, saved, setbacks);
   }
 
   public RetentionState withPolicy(Policy next) {
     return new RetentionState(
-        oldestKept, pins, done, ids, holds, checkpoints, next, registry, setback);
+        oldestKept, pins, done, ids, holds, checkpoints, next, registry, setbacks);
   }
 
   /** Gives up the full versions before {@code head} that no pin and no bound on reads needs. */
@@ -189,21 +190,25 @@ public record RetentionState(
         fullVersionsOrAll().advancedTo(head, oldestKept, boundedFrom, pinned, hasDelta, after);
     return fewer.equals(fullVersionsOrAll())
         ? this
-        : new RetentionState(oldestKept, pins, done, ids, holds, fewer, policy, registry, setback);
+        : new RetentionState(oldestKept, pins, done, ids, holds, fewer, policy, registry, setbacks);
   }
 
-  /** Notes a setback that was just found, and whether the clock has made up for the last one. */
-  public RetentionState withClockAt(Instant now, Optional<ClockSetback> found) {
-    // Until a sweep ends, each clean-up finds the same one.
-    ClockSetback last =
-        found.filter(it -> setback == null || it.version() > setback.version()).orElse(setback);
+  public ClockSetbacks setbacksOrNone() {
+    return setbacks == null ? ClockSetbacks.NONE : setbacks;
+  }
+
+  /** Notes a setback that was just found, and whether the clock has made up for any. */
+  public RetentionState withClockAt(Instant now, Optional<Instant> found) {
+    ClockSetbacks known = found.map(setbacksOrNone()::with).orElse(setbacksOrNone());
+    ClockSetbacks next = known.at(now);
     Map<String, Lease> leases = new HashMap<>(pins);
-    if (last != null && last.caughtUp() == null && now.isAfter(last.from())) {
-      last = new ClockSetback(last.from(), last.version(), now);
+    if (!next.equals(known)) {
       leases.replaceAll((name, lease) -> lease.countingFrom(now));
     }
-    return new RetentionState(
-        oldestKept, leases, done, ids, holds, checkpoints, policy, registry, last);
+    return next.equals(setbacksOrNone())
+        ? this
+        : new RetentionState(
+            oldestKept, leases, done, ids, holds, checkpoints, policy, registry, next);
   }
 
   /** Throws {@code EXPIRED} if the version is behind the fence. */
@@ -233,7 +238,7 @@ public record RetentionState(
     long fence = Math.max(oldestKept, fenceAllowedBy(live.values(), allowed, now));
     live.values().removeIf(lease -> hasEnded(lease, now, fence));
     return new RetentionState(
-        fence, live, done, ids, needed, checkpoints, policy, registry, setback);
+        fence, live, done, ids, needed, checkpoints, policy, registry, setbacks);
   }
 
   /** A lease that holds the fence back may keep that of an earlier branch from ending. */
@@ -270,7 +275,7 @@ public record RetentionState(
     Map<String, Lease> more = new HashMap<>(pins);
     more.put(name, lease);
     return new RetentionState(
-        oldestKept, more, done, ids, holds, checkpoints, policy, registry, setback);
+        oldestKept, more, done, ids, holds, checkpoints, policy, registry, setbacks);
   }
 
   /** Makes the time of these leases run out. The next clean-up that may end them does so. */
@@ -278,20 +283,20 @@ public record RetentionState(
     Map<String, Lease> after = new HashMap<>(pins);
     names.forEach(name -> after.computeIfPresent(name, (same, lease) -> lease.lapsed()));
     return new RetentionState(
-        oldestKept, after, done, ids, holds, checkpoints, policy, registry, setback);
+        oldestKept, after, done, ids, holds, checkpoints, policy, registry, setbacks);
   }
 
   /** Ends every lease, and expires all versions before this one. */
   public RetentionState keepingOnly(long version) {
     return new RetentionState(
-        version, Map.of(), done, ids, Map.of(), checkpoints, policy, registry, setback);
+        version, Map.of(), done, ids, Map.of(), checkpoints, policy, registry, setbacks);
   }
 
   public RetentionState withoutPin(String name) {
     Map<String, Lease> fewer = new HashMap<>(pins);
     fewer.remove(name);
     return new RetentionState(
-        oldestKept, fewer, done, ids, holds, checkpoints, policy, registry, setback);
+        oldestKept, fewer, done, ids, holds, checkpoints, policy, registry, setbacks);
   }
 
   /** Adds or replaces a rollback lease, unless its version has expired. */
@@ -302,14 +307,14 @@ public record RetentionState(
     Map<String, RollbackLease> more = new HashMap<>(holds);
     more.put(name, lease);
     return new RetentionState(
-        oldestKept, pins, done, ids, more, checkpoints, policy, registry, setback);
+        oldestKept, pins, done, ids, more, checkpoints, policy, registry, setbacks);
   }
 
   public RetentionState withoutRollbackLease(String name) {
     Map<String, RollbackLease> fewer = new HashMap<>(holds);
     fewer.remove(name);
     return new RetentionState(
-        oldestKept, pins, done, ids, fewer, checkpoints, policy, registry, setback);
+        oldestKept, pins, done, ids, fewer, checkpoints, policy, registry, setbacks);
   }
 
   /** Ends a rollback lease at {@code lastPlace}, unless it has ended or ends sooner. */
@@ -336,14 +341,14 @@ public record RetentionState(
                 ? made.checkpoints
                 : done.checkpoints);
     return new RetentionState(
-        oldestKept, pins, both, ids, holds, checkpoints, policy, registry, setback);
+        oldestKept, pins, both, ids, holds, checkpoints, policy, registry, setbacks);
   }
 
   /** Replaces the archived ids, unless another cleaner has since replaced {@code before}. */
   public RetentionState replacing(ArchivedIds before, ArchivedIds after) {
     return ids.equals(before)
         ? new RetentionState(
-            oldestKept, pins, done, after, holds, checkpoints, policy, registry, setback)
+            oldestKept, pins, done, after, holds, checkpoints, policy, registry, setbacks)
         : this;
   }
 }
