@@ -1,5 +1,7 @@
 # Declarations in place of Kafka's evidence
 
+[Old rows](debezium-old-rows.md) and [the leaders' logs](kafka-leaders.md) now check much of what this page leaves to declarations.
+
 ## The problem
 
 The source tried to [prove Debezium's settings from its events](kafka-evidence.md), and [that no tombstone was missed from the topic's keys](kafka-tombstones.md). That took about 1,500 lines, some on Kafka's internal classes, and still left wrong answers:

@@ -4,7 +4,13 @@ import json
 from common import broken
 from sources_lib import follow, published, sync
 
-DEBEZIUM = "format=debezium", "settings=confirmed"
+SETTINGS = {
+    "skipped.operations": "none",
+    "event.converting.failure.handling.mode": "fail",
+    "value.converter": "org.apache.kafka.connect.json.JsonConverter",
+    "value.converter.replace.null.with.default": "false",
+}
+DEBEZIUM = "format=debezium", f"settings={json.dumps(SETTINGS)}"
 NUMBERS = itertools.count()
 
 

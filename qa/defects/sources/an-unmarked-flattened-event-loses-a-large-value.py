@@ -4,6 +4,7 @@ leaves a large array alone, so its event has null for it. The topic has the byte
 refuse it without a format, and stop at it as Debezium's. About 50 s."""
 import glob
 from common import WORK, attempt, broken, df, until, verdict
+from kafka_values_lib import DEBEZIUM
 from sources_lib import Debezium, copier, published, sync
 
 FLAT = [
@@ -35,7 +36,8 @@ def loses_the_value(name):
     add = ("source", "add", name, "src", "--from", f"kafka://127.0.0.1:9092/{topic}")
     if (undeclared := attempt(*add)).returncode:
         "Flattened events are neither" in undeclared.stderr or broken(name, undeclared.stderr)
-        df(*add, "--option", "format=debezium", "--option", "settings=confirmed")
+        "ExtractNewRecordState" in attempt(*add, *database.options(name)).stderr or broken(name, "its JSON was taken")
+        df(*add, *(word for it in DEBEZIUM for word in ("--option", it)))  # The JSON of another connector.
     if stop := sync(name):
         "ExtractNewRecordState" in stop or broken(name, stop)
         return False

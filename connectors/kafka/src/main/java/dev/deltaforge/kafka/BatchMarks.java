@@ -1,5 +1,8 @@
 package dev.deltaforge.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.deltaforge.protocol.json.Json;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +20,10 @@ final class BatchMarks {
 
   String get(String key) {
     return known.computeIfAbsent(key, it -> saved.apply(it).orElse(""));
+  }
+
+  <T> T read(String key, Class<T> type) {
+    return Json.WIRE.read(get(key).getBytes(UTF_8), type);
   }
 
   boolean has(String key) {

@@ -7,7 +7,8 @@ import java.util.Map;
 import java.util.StringJoiner;
 
 /** One of Debezium's events, in its envelope. Each of its three objects may be null. */
-record ChangeEvent(String operation, Payload before, Payload after, JsonSpan source) {
+record ChangeEvent(
+    String operation, Payload before, Payload after, JsonSpan source, long sentMillis) {
   /** The fields in which connectors give a place in their database's log. */
   private static final List<String> PLACES = List.of("lsn", "commit_lsn", "scn", "file", "pos");
 
@@ -16,7 +17,8 @@ record ChangeEvent(String operation, Payload before, Payload after, JsonSpan sou
         envelope.value().text("op"),
         rowOf(envelope, "before"),
         rowOf(envelope, "after"),
-        envelope.value().fields().get("source"));
+        envelope.value().fields().get("source"),
+        numberIn(envelope.value(), "ts_ms"));
   }
 
   /** A table's own row may have a column "op" too. */
@@ -28,9 +30,23 @@ record ChangeEvent(String operation, Payload before, Payload after, JsonSpan sou
             || (fields.containsKey("source") && fields.get("source").startsWith('{')));
   }
 
-  /** With the full replica identity, PostgreSQL sends the old row of every update. */
+  boolean isPostgres() throws IOException {
+    return sourceText("connector").equals("postgresql");
+  }
+
+  /** With the full replica identity, PostgreSQL sends the old row of every update and delete. */
   boolean disprovesFullIdentity() throws IOException {
-    return operation.equals("u") && before == null && sourceText("connector").equals("postgresql");
+    return (operation.equals("u") || operation.equals("d")) && before == null && isPostgres();
+  }
+
+  /** Returns 0 for a field that is null or absent. */
+  long sourceNumber(String field) throws IOException {
+    return numberIn(source, field);
+  }
+
+  private static long numberIn(JsonSpan object, String field) throws IOException {
+    JsonSpan value = object.fields().get(field);
+    return value == null || value.isNull() ? 0 : Long.parseLong(value.text());
   }
 
   /**
@@ -39,7 +55,7 @@ record ChangeEvent(String operation, Payload before, Payload after, JsonSpan sou
    * an old row, but its columns are NOT NULL, so a nullable column's old value rules that out.
    */
   boolean mayOmitLargeValues(boolean changesKey) throws IOException {
-    return sourceText("connector").equals("postgresql")
+    return isPostgres()
         && (before == null
             ? changesKey
             : before.value().fields().entrySet().stream()
@@ -63,6 +79,11 @@ record ChangeEvent(String operation, Payload before, Payload after, JsonSpan sou
       }
     }
     return name.toString();
+  }
+
+  /** Returns whether no row of a snapshot that is under way can follow this event. */
+  boolean endsSnapshot() throws IOException {
+    return snapshot() == null || sourceText("snapshot").startsWith("last");
   }
 
   /** Returns an empty text for a field that is null or absent. */

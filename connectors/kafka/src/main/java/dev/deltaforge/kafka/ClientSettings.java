@@ -6,13 +6,16 @@ import dev.deltaforge.connect.ConnectorConfig;
 import java.net.URL;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.types.Password;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * How Kafka's clients reach a topic. Only the listed settings can be given, since others load
@@ -80,6 +83,15 @@ record ClientSettings(String brokers, String topic, Map<String, Object> common) 
     settings.put("enable.metrics.push", false);
     settings.put("metric.reporters", "");
     return new ClientSettings(url.group(1), url.group(2), settings);
+  }
+
+  /** Returns the settings of clients that learn of the cluster from these brokers. */
+  ClientSettings startingAt(List<Node> nodes) {
+    Map<String, Object> settings = new HashMap<>(common);
+    settings.put(
+        "bootstrap.servers",
+        nodes.stream().map(it -> Utils.formatAddress(it.host(), it.port())).toList());
+    return new ClientSettings(brokers, topic, settings);
   }
 
   /** The consumer joins no group and commits nothing, since the store has the offsets. */

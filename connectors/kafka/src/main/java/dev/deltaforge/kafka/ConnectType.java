@@ -12,11 +12,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.ValueRange;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -42,6 +46,18 @@ record ConnectType(
           "(?:io\\.debezium\\.time|org\\.apache\\.kafka\\.connect\\.data)\\.(Micro|Nano|)(Time|Timestamp|Duration)");
 
   private static final String ITEMS = "items";
+  private static final String KEYS = "keys";
+  private static final String VALUES = "values";
+  private static final String BITS = "io.debezium.data.Bits";
+
+  /** PostgreSQL's dates, in days. Debezium sends an infinite one as a day outside them. */
+  private static final ValueRange DAYS =
+      ValueRange.of(
+          LocalDate.of(-4713, 11, 24).toEpochDay(), LocalDate.of(5874897, 12, 31).toEpochDay());
+
+  /** What Debezium sends for an infinite timestamp, in any unit. */
+  private static final Set<String> INFINITE = Set.of("9223372036825200000", "-9223372036832400000");
+
   private static final String JSON = "io.debezium.data.Json";
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
   static final Set<Shape.Scalar> NUMBERS =
@@ -61,6 +77,9 @@ record ConnectType(
       }
     } else if (type.equals("array")) {
       children.put(ITEMS, of(schema.required(ITEMS)));
+    } else if (type.equals("map")) {
+      children.put(KEYS, of(schema.required(KEYS)));
+      children.put(VALUES, of(schema.required(VALUES)));
     }
     JsonSpan parameters = schema.fields().get("parameters");
     String scale = parameters == null ? "" : parameters.text("scale");
@@ -97,6 +116,13 @@ record ConnectType(
         : new ConnectType("struct", "", 0, null, false, Map.of(field, this));
   }
 
+  /** Returns a text that changes with the type, but not with its nulls, default or labels. */
+  String signature() {
+    Map<String, String> parts = new TreeMap<>();
+    children.forEach((field, child) -> parts.put(field, child.signature()));
+    return isKnown() ? type + " " + name + " " + scale + " " + parts : "";
+  }
+
   boolean isKnown() {
     return !type.isEmpty();
   }
@@ -122,6 +148,14 @@ record ConnectType(
       writeElements(value, many.element(), settings, out);
     } else if (shape instanceof Shape.SetOf set && !value.elements().isEmpty()) {
       writeElements(value, set.element(), settings, out);
+    } else if (shape instanceof Shape.Struct struct && hasFields(value)) {
+      writeFields(value, field -> shapeIn(struct, field), settings, out);
+    } else if (shape instanceof Shape.MapOf map && hasFields(value)) {
+      writeFields(value, field -> map.value(), settings, out);
+    } else if (shape instanceof Shape.MapOf map
+        && type.equals("map")
+        && !value.elements().isEmpty()) {
+      writePairs(value, map, settings, out);
     } else if (shape == Shape.Scalar.BYTES && value.startsWith('"') && !type.equals("bytes")) {
       out.write(Json.WIRE.write(settings.decode(value.text(), isKnown())));
     } else {
@@ -146,17 +180,75 @@ record ConnectType(
     out.write(']');
   }
 
+  private boolean hasFields(JsonSpan value) {
+    return (type.equals("struct") || type.equals("map")) && !value.fields().isEmpty();
+  }
+
+  /** Returns null for a field that is not declared. */
+  private static Shape shapeIn(Shape.Struct struct, String name) {
+    return struct.fields().stream()
+        .filter(it -> it.name().equalsIgnoreCase(name))
+        .min(Comparator.comparing(it -> !it.name().equals(name)))
+        .map(Shape.Field::shape)
+        .orElse(null);
+  }
+
+  private void writeFields(
+      JsonSpan object,
+      Function<String, Shape> shapes,
+      ConnectorSettings settings,
+      ByteArrayOutputStream out)
+      throws IOException {
+    char before = '{';
+    for (Map.Entry<String, JsonSpan> field : object.fields().entrySet()) {
+      out.write(before);
+      out.write(Json.WIRE.write(field.getKey()));
+      out.write(':');
+      Shape shape = shapes.apply(field.getKey());
+      if (shape == null) {
+        field.getValue().copyTo(out);
+      } else {
+        child(type.equals("map") ? VALUES : field.getKey())
+            .write(field.getValue(), shape, settings, out);
+      }
+      before = ',';
+    }
+    out.write('}');
+  }
+
+  /** The converter writes a map whose keys are no texts as an array of pairs. */
+  private void writePairs(
+      JsonSpan array, Shape.MapOf map, ConnectorSettings settings, ByteArrayOutputStream out)
+      throws IOException {
+    char before = '[';
+    for (JsonSpan pair : array.elements()) {
+      if (pair.elements().size() != 2) {
+        throw new IOException("has a map whose entries are no pairs");
+      }
+      out.write(before);
+      out.write("{\"key\":".getBytes(UTF_8));
+      child(KEYS).write(pair.elements().get(0), map.key(), settings, out);
+      out.write(",\"value\":".getBytes(UTF_8));
+      child(VALUES).write(pair.elements().get(1), map.value(), settings, out);
+      out.write('}');
+      before = ',';
+    }
+    out.write(']');
+  }
+
   /** Returns null if the value stays as it is. */
   private String converted(JsonSpan value, Shape shape, ConnectorSettings settings)
       throws IOException {
-    if (unit != null && NUMBERS.contains(shape)) {
+    if (unit != null && INFINITE.contains(value.text())) {
+      throw new IOException("has an infinite timestamp, which no field can hold");
+    } else if (unit != null && NUMBERS.contains(shape)) {
       return count(value, unit, settings.timeUnit());
     } else if (unit != null && name.endsWith("Timestamp")) {
       Instant sent = Instant.EPOCH.plus(Long.parseLong(value.text()), unit);
       return "\"" + settings.inZone(sent) + "\"";
-    } else if (type.equals("bytes") && name.isEmpty() && shape == Shape.Scalar.STRING) {
+    } else if (type.equals("bytes") && name.isEmpty() && shape != Shape.Scalar.BYTES) {
       throw new DoubtException(
-          "has a binary column for a String field",
+          "has a binary column for a field that is no byte[]",
           "Declare the field as a byte[]. To get Base64, give the connector binary.handling.mode=base64, "
               + KafkaErrors.START_FROM_TABLE);
     }
@@ -166,16 +258,51 @@ record ConnectType(
       case "io.debezium.data.VariableScaleDecimal" ->
           decimal(value.required("value"), Integer.parseInt(value.text("scale")), shape);
       case "io.debezium.time.Date", "org.apache.kafka.connect.data.Date" ->
-          NUMBERS.contains(shape)
-              ? null
-              : "\"" + LocalDate.ofEpochDay(Long.parseLong(value.text())) + "\"";
-      case JSON -> shape instanceof Shape.Scalar ? null : json(value.text());
-      // This is a decimal under decimal.handling.mode=string. With no schema, it could be Base64.
-      default ->
-          type.equals("string") && NUMBERS.contains(shape) && NUMBER.matcher(value.text()).matches()
-              ? value.text()
+          date(Long.parseLong(value.text()), shape);
+      case "io.debezium.time.IsoTimestamp" ->
+          shape == Shape.Scalar.INSTANT
+              ? "\"" + settings.inZone(Instant.parse(value.text())) + "\""
               : null;
+      case JSON -> shape instanceof Shape.Scalar ? null : json(value.text());
+      default -> {
+        requirePlain(shape);
+        // This is a decimal under decimal.handling.mode=string. With no schema, it could be Base64.
+        yield type.equals("string")
+                && NUMBERS.contains(shape)
+                && NUMBER.matcher(value.text()).matches()
+            ? value.text()
+            : null;
+      }
     };
+  }
+
+  /** A name says that bytes or a number stand for something else. A text is always its text. */
+  private void requirePlain(Shape shape) throws DoubtException {
+    boolean isEncoded =
+        type.equals("bytes")
+            || type.startsWith("int")
+            || type.startsWith("float")
+            || type.equals("double");
+    if (isEncoded
+        && !name.isEmpty()
+        && !name.equals("io.debezium.time.Year")
+        && !(name.equals(BITS) && shape == Shape.Scalar.BYTES)) {
+      throw new DoubtException(
+          "has a value of the type %s, which cannot fill the field that the input declares for it"
+              .formatted(name),
+          name.equals(BITS)
+              ? "Declare the field as a byte[], whose first byte has the lowest bits, or leave it out"
+              : unit != null
+                  ? "Declare the field as a long, or leave it out"
+                  : "Leave that field out of the input");
+    }
+  }
+
+  private static String date(long day, Shape shape) throws IOException {
+    if (!DAYS.isValidValue(day)) {
+      throw new IOException("has an infinite date, which no field can hold");
+    }
+    return NUMBERS.contains(shape) ? null : "\"" + LocalDate.ofEpochDay(day) + "\"";
   }
 
   /** A column's unit changes with its precision, and a field's must not. */

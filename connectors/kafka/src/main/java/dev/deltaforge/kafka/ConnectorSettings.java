@@ -23,19 +23,23 @@ import java.util.Set;
  * @param binaryMode is empty if unknown, as are {@code timeUnit} and {@code timeZone}
  * @param absentColumns those that are null wherever an event lacks them
  * @param snapshots the names of the later snapshots that leave no deleted rows in the input
+ * @param alterations the messages at which columns have changed, but not their values
  */
 record ConnectorSettings(
     String binaryMode,
     String timeUnit,
     Optional<ZoneId> timeZone,
     List<String> absentColumns,
-    List<String> snapshots) {
+    List<String> snapshots,
+    List<String> alterations) {
   static final String BINARY = "binary.handling.mode";
   static final String TIME_UNIT = "time.unit";
   static final String TIME_ZONE = "time.zone";
   static final String ABSENT = "absent";
   static final String SNAPSHOTS = "snapshots";
-  static final Set<String> OPTIONS = Set.of(BINARY, TIME_UNIT, TIME_ZONE, ABSENT, SNAPSHOTS);
+  static final String ALTERED = "altered";
+  static final Set<String> OPTIONS =
+      Set.of(BINARY, TIME_UNIT, TIME_ZONE, ABSENT, SNAPSHOTS, ALTERED);
 
   /**
    * Only in Debezium's events is a timestamp a wall clock's time. Kafka Connect's is an instant.
@@ -47,14 +51,16 @@ record ConnectorSettings(
         choice(options, TIME_UNIT, "millis", "micros", "nanos"),
         Optional.ofNullable(zone).map(ConnectorSettings::zoneOf),
         listOf(options.get(ABSENT)),
-        listOf(options.get(SNAPSHOTS)));
+        listOf(options.get(SNAPSHOTS)),
+        listOf(options.get(ALTERED)));
   }
 
   /** A key without a schema may be a plain record's, whose bytes are in Base64. */
   ConnectorSettings forKey(PayloadReader.Payload key) {
     return key.type().isKnown() || !binaryMode.isEmpty()
         ? this
-        : new ConnectorSettings("base64", timeUnit, timeZone, absentColumns, snapshots);
+        : new ConnectorSettings(
+            "base64", timeUnit, timeZone, absentColumns, snapshots, alterations);
   }
 
   /** Returns the instant of a timestamp without a zone, which Debezium sends as if it were UTC. */

@@ -1,5 +1,7 @@
 package dev.deltaforge.kafka;
 
+import static dev.deltaforge.errors.Usage.require;
+
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.Source;
 import dev.deltaforge.connect.source.SourceBatch;
@@ -32,11 +34,16 @@ final class KafkaSource implements Source {
   /** No broker is stopped, restored and started within a gap between two reads that is so short. */
   private static final Duration LONGEST_GAP = Duration.ofSeconds(3);
 
-  private final ClientSettings settings;
   private final MessageFormat format;
-  private final Admin admin;
-  private final TopicReader reader;
-  private final HeldKeys held;
+  private final Brokers brokers;
+
+  /** The clients below know the cluster from brokers that had these leaders. Is null at first. */
+  private Leaders leaders;
+
+  private ClientSettings settings;
+  private Admin admin;
+  private TopicReader reader;
+  private HeldKeys held;
   private List<OffsetAndMetadata> lastEnds = List.of();
   private long lastReadNanos;
 
@@ -49,56 +56,113 @@ final class KafkaSource implements Source {
   private long lastCaughtUpMillis;
 
   KafkaSource(ClientSettings settings, MessageFormat format) {
-    this.settings = settings;
     this.format = format;
-    reader = new TopicReader(settings);
+    brokers = new Brokers(settings);
     try {
-      admin = Admin.create(settings.common());
+      connect(settings);
     } catch (KafkaException e) {
+      brokers.close();
       throw explained(e);
     }
-    held = new HeldKeys(settings);
   }
 
   @Override
   public void read(Intake intake) throws IOException, InterruptedException {
+    require(
+        !format.isDebezium() || intake.input().orderField().isEmpty(),
+        "The input '%s' is ordered by a field, so it would ignore some of the table's changes. Leave out its orderedBy."
+            .formatted(intake.input().name()));
     try {
-      catchUp(intake);
+      for (long deadline = Brokers.deadline(); !catchUpUnderOneLeader(intake); ) {
+        Brokers.awaitRetry(deadline, "The partitions' leaders keep changing.");
+      }
       lastReadNanos = System.nanoTime();
     } catch (ExecutionException | KafkaException e) {
-      Throwable cause = e instanceof ExecutionException ? e.getCause() : e;
-      if (cause instanceof LogTruncationException cut) {
-        throw intake.lost(
-            "the brokers have lost messages of %s that were taken".formatted(cut.partitions()));
-      } else if (cause instanceof OffsetOutOfRangeException gone) {
-        throw intake.lost(
-            "Kafka has deleted the messages at the offsets " + gone.offsetOutOfRangePartitions());
-      }
-      throw explained(cause);
+      throw explained(causeOf(e));
     }
   }
 
   @Override
   public void close() {
+    disconnect();
+    brokers.close();
+  }
+
+  private void connect(ClientSettings known) {
+    settings = known;
+    admin = Admin.create(known.common());
+    reader = new TopicReader(known);
+    held = new HeldKeys(known);
+  }
+
+  private void disconnect() {
     reader.close();
     held.close();
     admin.close(Duration.ZERO);
   }
 
-  private void catchUp(Intake intake) throws IOException, InterruptedException, ExecutionException {
+  private static Throwable causeOf(Exception e) {
+    return e instanceof ExecutionException ? e.getCause() : e;
+  }
+
+  /** Returns false if it must look again, since an answer may have been a deposed leader's. */
+  private boolean catchUpUnderOneLeader(Intake intake)
+      throws IOException, InterruptedException, ExecutionException {
     long startMillis = System.currentTimeMillis();
     Topic topic = Topic.describe(admin, settings.topic());
+    brokers.startAt(topic.replicas());
+    Leaders current = brokers.leaders();
+    if (!current.isSameAs(leaders)) {
+      // A client keeps asking a deposed leader for as long as that one answers.
+      disconnect();
+      connect(settings.startingAt(current.inSync()));
+      leaders = current;
+      topic = Topic.describe(admin, settings.topic());
+    }
     Offsets to = topic.ends();
+    if (!leaders.gave(to)) {
+      leaders = null;
+      return false;
+    }
+    try {
+      catchUp(intake, topic, to, startMillis);
+      return true;
+    } catch (ExecutionException | KafkaException e) {
+      if (!(causeOf(e) instanceof OffsetOutOfRangeException gone)) {
+        throw e;
+      } else if (brokers.leaders().isSameAs(leaders)) {
+        throw intake.lost(
+            gone instanceof LogTruncationException
+                ? "the brokers have lost messages of %s that were taken"
+                    .formatted(gone.partitions())
+                : "Kafka has deleted the messages at the offsets "
+                    + gone.offsetOutOfRangePartitions());
+      } else if (intake.rewind().isPresent()) {
+        // Its first batches are held, and cannot be taken back.
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private void catchUp(Intake intake, Topic topic, Offsets to, long startMillis)
+      throws IOException, InterruptedException, ExecutionException {
     Offsets from = startOf(intake, topic);
     checkPosition(intake, topic, from, to);
     var compaction =
-        new TombstoneGuard(intake, topic, format, caughtUpMillis(intake.position()), startMillis);
+        new TombstoneGuard(
+            intake,
+            topic,
+            new Gaps(brokers, settings.topic(), leaders),
+            format,
+            new TombstoneGuard.Start(
+                from, startMillis, caughtUpMillis(intake.position()), leaders.elections()));
     if (intake.rewind().isPresent()) {
       rewind(intake, topic, from, to, compaction);
     } else if (intake.position().isEmpty() || !reader.isAt(from) || !to.next().equals(lastEnds)) {
       // A new leader epoch is a reason to read too, since the offsets may have been used again.
       Offsets reached = take(intake, topic, from, to, compaction);
-      compaction.prove(() -> count(from, reached));
+      compaction.prove(() -> digestOf(from, reached));
     }
     intake.waiting(waiting);
     if (waiting.isEmpty()) {
@@ -123,7 +187,7 @@ final class KafkaSource implements Source {
     var rewinds = new RewindConsent(intake, intake.rewind().orElseThrow(), topic, format);
     Offsets earliest = topic.earliest();
     boolean replacesInput = rewinds.replacesInput(compaction.notes(), earliest);
-    rewinds.askAboutMissing(earliest, replacesInput);
+    rewinds.askAboutMissing(earliest, replacesInput, /* hasGap= */ false);
     Offsets start = from.notBefore(earliest);
     Offsets first = take(intake, topic, start, to, compaction);
     // Meanwhile, compaction may have removed a value for a later one, without which its key would
@@ -137,12 +201,12 @@ final class KafkaSource implements Source {
           ErrorCode.UNAVAILABLE,
           waiting.get(0) + " Nothing has changed. Try again once that transaction has ended.");
     }
-    compaction.prove(() -> count(start, reached));
+    compaction.prove(() -> digestOf(start, reached));
     if (replacesInput && rewinds.replacesInput(compaction.notes(), earliest)) {
       intake.accept(SourceBatch.ofLines(intake.position(), out -> {}).asSnapshot());
-    } else if (replacesInput) {
-      // The messages have shown other keys than their records'.
-      rewinds.askAboutMissing(earliest, /* replacesInput= */ false);
+    } else if (replacesInput || (intake.reloads() && compaction.hasPassedGap())) {
+      // The messages have shown other keys than their records', or a compaction that has ended.
+      rewinds.askAboutMissing(earliest, /* replacesInput= */ false, compaction.hasPassedGap());
     }
     if (intake.reloads() && compaction.mayHaveOutlivedValues()) {
       intake.missing(RewindConsent.MOVED_KEYS);
@@ -185,7 +249,7 @@ final class KafkaSource implements Source {
 
   /** A table is the sum of all its events, so each must be read, or left out by the operator. */
   private void requireStart(Offsets earliest) {
-    String gone = format.unskipped(earliest.reachedBy(Map.of()).rangesUpTo(earliest));
+    String gone = format.unskippedBefore(earliest);
     if (!gone.isEmpty()) {
       throw new DeltaForgeException(
           ErrorCode.EXPIRED,
@@ -237,15 +301,15 @@ final class KafkaSource implements Source {
       if (!Topic.describe(admin, settings.topic()).id().equals(from.topicId())) {
         throw intake.mismatch("the topic was made anew while it was read");
       }
-      compaction.check(at, batch);
-      if (compaction.mustRepeat(batch, () -> count(from, batch.to()))) {
+      boolean hasGap = compaction.check(at, batch);
+      if (compaction.mustRepeat(batch, () -> digestOf(from, batch.to()))) {
         return take(intake, topic, from, to, compaction);
       }
       // Even an empty topic gets a position, so that the expiry of its first messages would show.
       if (!intake.position().entrySet().containsAll(batch.to().position().entrySet())) {
         Map<String, String> position =
             compaction.notes().addedTo(LastMessageHashes.positionAfter(intake.position(), batch));
-        MessageLines.accept(intake, format, batch.messages(), position);
+        MessageLines.accept(intake, format, at, batch, hasGap, position);
       }
       at = batch.to();
       isLast = batch.isLast();
@@ -255,14 +319,14 @@ final class KafkaSource implements Source {
     return at;
   }
 
-  private long count(Offsets from, Offsets to) throws InterruptedException, ExecutionException {
+  private long digestOf(Offsets from, Offsets to) throws InterruptedException, ExecutionException {
     try (var again = new TopicReader(settings)) {
       again.begin(from, to.next());
-      for (long count = 0; ; ) {
+      for (long digest = 0; ; ) {
         TopicReader.Fetched batch = again.next();
-        count += batch.messages().size();
+        digest += TombstoneGuard.digestOf(batch.messages());
         if (batch.isLast()) {
-          return count;
+          return digest;
         }
       }
     }

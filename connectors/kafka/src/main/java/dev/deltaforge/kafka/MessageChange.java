@@ -25,6 +25,18 @@ final class MessageChange {
   /** See {@link ChangeEvent#snapshot}. */
   String snapshot;
 
+  /** See {@link ChangeEvent#endsSnapshot}. */
+  boolean endsSnapshot;
+
+  /** Whether the operator has had it left out. */
+  boolean isSkipped;
+
+  RowEvent row;
+  ColumnHistory.Layout layout;
+
+  /** Whether {@link ColumnHistory} has passed a change of columns on the operator's word. */
+  boolean isAltered;
+
   DeltaForgeException refusal;
 
   MessageChange(ConsumerRecord<byte[], byte[]> message) {

@@ -28,6 +28,7 @@ final class MessageConverter {
   private final PayloadReader values = new PayloadReader();
   private final InputLines lines;
   private final MessageKeys keys;
+  private final RowEvents rows;
 
   /** {@code fields} are those that a batch of the input keeps. */
   MessageConverter(Input<?> input, Shape.Struct fields, MessageFormat format) {
@@ -35,6 +36,7 @@ final class MessageConverter {
     this.fields = fields.names();
     lines = new InputLines(input, fields, format.connector());
     keys = new MessageKeys(input, lines, format);
+    rows = new RowEvents(this.fields);
   }
 
   MessageChange convert(ConsumerRecord<byte[], byte[]> message) {
@@ -100,6 +102,7 @@ final class MessageConverter {
               + KafkaErrors.START_FROM_TABLE);
     }
     ChangeEvent event = ChangeEvent.of(value);
+    change.endsSnapshot = event.endsSnapshot();
     switch (event.operation()) {
       case "c", "r", "u" -> upsert(event, change);
       case "d" -> delete(event, change);
@@ -118,15 +121,30 @@ final class MessageConverter {
     if (row == null) {
       throw new IOException("has no row in its \"after\" field");
     }
-    var unused = keyOf(row, change);
+    Payload key = keyOf(row, change);
     if (isComplete(change, row.value(), event.disprovesFullIdentity())) {
       requireAllColumns(row.value());
       boolean changesKey = change.message.headers().lastHeader("__debezium.oldkey") != null;
       if (!format.takesNulls() && event.mayOmitLargeValues(changesKey)) {
         requireTrueNulls(row);
       }
+      if (!format.skipsPartialUpdates()) {
+        requireOldRow(event);
+      }
       change.line = lines.upsertOf(row);
+      change.layout = rows.layoutOf(row);
+      change.row = rows.of(event, key);
       change.snapshot = event.snapshot();
+    }
+  }
+
+  /** Under an index as the identity, such an event may also hide a change of the key. */
+  private static void requireOldRow(ChangeEvent event) throws IOException {
+    if (event.disprovesFullIdentity()) {
+      throw new DoubtException(
+          "has no old row",
+          "Give the table and each of its partitions REPLICA IDENTITY FULL. Then "
+              + KafkaErrors.START_FROM_TABLE);
     }
   }
 
@@ -146,8 +164,11 @@ final class MessageConverter {
   }
 
   private void delete(ChangeEvent event, MessageChange change) throws IOException {
+    requireOldRow(event);
     if (event.before() != null && keys.areAllIn(event.before())) {
-      change.line = lines.deleteOf(keyOf(event.before(), change));
+      Payload key = keyOf(event.before(), change);
+      change.line = lines.deleteOf(key);
+      change.row = rows.of(event, key);
     } else {
       tombstone(change);
     }
@@ -263,6 +284,7 @@ final class MessageConverter {
   }
 
   private static void logSkip(MessageChange change) {
+    change.isSkipped = true;
     LOG.warn("{} is skipped, as the operator has asked.", KafkaErrors.nameOf(change.message));
   }
 }

@@ -5,6 +5,7 @@ import static dev.deltaforge.kafka.KafkaProvider.choice;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.protocol.DebeziumSettings;
 import dev.deltaforge.protocol.json.Json;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -48,7 +49,6 @@ record MessageFormat(
   private static final String NULLS = "nulls";
   private static final String PARTIAL_UPDATES = "partial_updates";
   private static final String PLACEHOLDER = "placeholder";
-  private static final String SETTINGS = "settings";
   private static final String SKIP = "skip";
   private static final String TOMBSTONES = "tombstones";
   private static final Pattern RANGE = Pattern.compile("(\\d{1,9}):(\\d{1,18})(?:-(\\d{1,18}))?");
@@ -60,19 +60,17 @@ record MessageFormat(
       they hide deletes and unchanged values. If the source exists, remove it and add it again, \
       which keeps its position.""";
 
-  private static final String CONFIRM_SETTINGS =
-      """
-      Debezium's events equal their table only with these settings, which they do not show:
-      - the connector has skipped.operations=none, or it leaves out a TRUNCATE
-      - the connector began with a snapshot, and has no ExtractNewRecordState
-      - the converter has replace.null.with.default=false, or a null becomes the column's default
-      - in PostgreSQL, the table has REPLICA IDENTITY FULL, and its key is not DEFERRABLE
-      Once all hold, add the source with --option settings=confirmed. If it exists, remove it \
-      first, which keeps its position.""";
-
   static final Set<String> OPTIONS =
       Set.of(
-          FORMAT, KEYS, NULLS, PARTIAL_UPDATES, PLACEHOLDER, RETENTION, SETTINGS, SKIP, TOMBSTONES);
+          FORMAT,
+          KEYS,
+          NULLS,
+          PARTIAL_UPDATES,
+          PLACEHOLDER,
+          RETENTION,
+          DebeziumSettings.OPTION,
+          SKIP,
+          TOMBSTONES);
 
   /** What a tombstone does. */
   enum Tombstones {
@@ -98,7 +96,9 @@ record MessageFormat(
     String format = choice(options, FORMAT, "records", "debezium");
     require(!format.isEmpty(), DECLARE_FORMAT);
     boolean isDebezium = format.equals("debezium");
-    require(!choice(options, SETTINGS, "confirmed").isEmpty() || !isDebezium, CONFIRM_SETTINGS);
+    if (isDebezium) {
+      RequiredSettings.check(options.get(DebeziumSettings.OPTION));
+    }
     String tombstones = choice(options, TOMBSTONES, "check", "delete", "skip");
     String retention = options.get(RETENTION);
     require(
@@ -139,6 +139,11 @@ record MessageFormat(
   /** Writes what the option {@code skip} leaves of some ranges. */
   String unskipped(Stream<Range> ranges) {
     return Range.join(ranges.flatMap(range -> unskippedPartOf(range).stream()));
+  }
+
+  /** Writes what the option {@code skip} leaves of all messages before some offsets. */
+  String unskippedBefore(Offsets offsets) {
+    return unskipped(offsets.reachedBy(Map.of()).rangesUpTo(offsets));
   }
 
   /** Returns the range from its first message that is not skipped, if it has one. */

@@ -24,6 +24,9 @@ final class MessageLines implements FileSource {
   /** Fits one chunk of the parser. */
   private static final int BYTES_IN_A_FILE = 1400 << 10;
 
+  /** A replay or reload holds its marks in the heap until it ends. */
+  private static final long MOST_HELD_MARKS = Runtime.getRuntime().maxMemory() / 16 / 200;
+
   private static final String NAME = "kafka://messages/";
 
   private final int number;
@@ -33,23 +36,50 @@ final class MessageLines implements FileSource {
     this.number = number;
   }
 
-  /** Has the intake accept a batch. A refusal names the bad message's partition and offset. */
+  /**
+   * Has the intake accept a batch. A refusal names the bad message's partition and offset.
+   *
+   * @param hasGap whether compaction has removed messages from it
+   */
   static void accept(
       Intake intake,
       MessageFormat format,
-      List<ConsumerRecord<byte[], byte[]>> messages,
+      Offsets from,
+      TopicReader.Fetched batch,
+      boolean hasGap,
       Map<String, String> position)
       throws IOException {
     var marks = new BatchMarks(intake::mark);
-    var history = new TopicHistory(format, marks, Offsets.hasBegun(intake.position()));
-    List<List<MessageChange>> parts = convert(intake, format, messages);
+    Shape.Struct fields = intake.fields();
+    List<List<MessageChange>> parts = convert(intake, fields, format, batch.messages());
+    var columns = new ColumnHistory(format, marks, fields.names());
+    RowHistory rows = format.isDebezium() ? rowsOf(intake, marks, fields, from, hasGap) : null;
+    var history =
+        new TopicHistory(
+            format,
+            marks,
+            Offsets.hasBegun(intake.position()),
+            it -> rows != null && rows.beginsProof(it));
+    if (rows != null) {
+      rows.prepare(parts.stream().flatMap(List::stream));
+    }
     List<FileSource> files = new ArrayList<>();
     DeltaForgeException stop = null;
     try {
       for (List<MessageChange> part : parts) {
         var file = new MessageLines(files.size());
         files.add(file);
-        part.forEach(change -> file.lines.add(history.lineOf(change)));
+        for (MessageChange change : part) {
+          byte[] line = history.lineOf(change);
+          if (rows != null) {
+            columns.check(change);
+            rows.check(change);
+          }
+          file.lines.add(line);
+        }
+      }
+      if (rows != null) {
+        rows.reach(batch.to(), format.connector());
       }
     } catch (DeltaForgeException e) {
       stop = e;
@@ -80,10 +110,28 @@ final class MessageLines implements FileSource {
     intake.accept(SourceBatch.ofLines(position, lines).marking(marks.added()));
   }
 
+  private static RowHistory rowsOf(
+      Intake intake, BatchMarks marks, Shape.Struct fields, Offsets from, boolean hasGap) {
+    boolean wasLost = intake.rewind().filter(Intake.Rewind::wasLost).isPresent();
+    long heldMarks =
+        intake
+            .rewind()
+            .map(it -> from.sum() - from.reachedBy(wasLost ? Map.of() : it.left()).sum())
+            .orElse(0L);
+    return new RowHistory(
+        marks,
+        fields.names(),
+        from,
+        /* startsOver= */ wasLost && intake.position().isEmpty(),
+        /* isComplete= */ !hasGap && heldMarks < MOST_HELD_MARKS);
+  }
+
   /** Returns the changes for each file, which are converted side by side. */
   private static List<List<MessageChange>> convert(
-      Intake intake, MessageFormat format, List<ConsumerRecord<byte[], byte[]>> all) {
-    Shape.Struct fields = intake.fields();
+      Intake intake,
+      Shape.Struct fields,
+      MessageFormat format,
+      List<ConsumerRecord<byte[], byte[]>> all) {
     List<Supplier<List<MessageChange>>> parts = new ArrayList<>();
     for (int from = 0, to = 0; from < all.size(); from = to) {
       int bytes = 0;

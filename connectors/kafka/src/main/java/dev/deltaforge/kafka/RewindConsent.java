@@ -9,7 +9,7 @@ import java.util.concurrent.ExecutionException;
 /** Decides what a replay or reload cannot bring back, and asks the operator about all of it. */
 record RewindConsent(Intake intake, Intake.Rewind rewind, Topic topic, MessageFormat format) {
   static final String MOVED_KEYS =
-      "A deleted key comes back if it had a value in another partition than its tombstone, which compaction has removed. To prevent that, send such tombstones again before you consent";
+      "A deleted key comes back if it had a value in another partition than its tombstone, which Kafka has removed, and so does an overwritten value. To prevent that, send such keys' last messages again before you consent";
 
   /**
    * Returns whether a reload deletes the keys that the topic no longer has. Only a tombstone can
@@ -24,12 +24,15 @@ record RewindConsent(Intake intake, Intake.Rewind rewind, Topic topic, MessageFo
         && !cleanup.expires()
         && earliest.sum() == 0
         && format.takesTombstones()
-        && !TopicHistory.hasOtherKeys(new BatchMarks(intake::mark))
+        && !TopicHistory.hasHadOtherKeys(intake)
         && intake.isOnlyWriter();
   }
 
-  /** Throws unless nothing is missing, or the operator has accepted that. */
-  void askAboutMissing(Offsets earliest, boolean replacesInput)
+  /**
+   * Throws unless nothing is missing, or the operator has accepted that. {@code hasGap} says that
+   * the read has shown compaction.
+   */
+  void askAboutMissing(Offsets earliest, boolean replacesInput, boolean hasGap)
       throws InterruptedException, ExecutionException {
     List<String> missing = new ArrayList<>();
     boolean isSameTopic = topic.isThatOf(rewind.left());
@@ -55,13 +58,19 @@ record RewindConsent(Intake intake, Intake.Rewind rewind, Topic topic, MessageFo
               .formatted(format.skipped()));
     }
     boolean mayLackKeys =
-        wasInOtherTopic || rewind.wasLost() || earliest.sum() > 0 || topic.cleanup().compacts();
+        hasGap
+            || wasInOtherTopic
+            || rewind.wasLost()
+            || earliest.sum() > 0
+            || topic.cleanup().compacts();
     if (intake.reloads() && !replacesInput && mayLackKeys && intake.mayHaveRecords()) {
       missing.add(
           "Keys that the topic no longer has stay in the input, even if they were deleted. To be rid of them, first empty the input with a snapshot");
     }
     if (!missing.isEmpty()) {
-      if (intake.reloads() && topic.partitions() > 1 && topic.cleanup().compacts()) {
+      if (intake.reloads()
+          && topic.partitions() > 1
+          && (hasGap || earliest.sum() > 0 || topic.cleanup().compacts())) {
         // The same consent will cover this, which only the read can show.
         missing.add(MOVED_KEYS);
       }

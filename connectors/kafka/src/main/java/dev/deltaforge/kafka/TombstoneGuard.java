@@ -5,16 +5,19 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.kafka.PositionEvidence.FirstRead;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * Makes sure that one read misses no tombstone.
  *
- * <p>A removed tombstone leaves a gap in the offsets, as do an overwritten value and a transaction.
- * So a read passes a gap only if it lags by less than half of the topic's {@code
- * delete.retention.ms}. Kafka keeps no history of that setting, so for the time between two reads
- * the operator must declare it. See {@code journal/kafka-declarations.md}.
+ * <p>A removed tombstone leaves a gap in the log, as does an overwritten value. So a read passes a
+ * gap only if it lags by less than half of the topic's {@code delete.retention.ms}. Kafka keeps no
+ * history of that setting, so for the time between two reads the operator must declare it. A clock
+ * proves nothing, so a stop for the lag is not saved. See {@code journal/kafka-leaders.md}.
  */
 final class TombstoneGuard {
   /** How often a quiet topic's time is saved within its retention. */
@@ -24,12 +27,15 @@ final class TombstoneGuard {
 
   private static final int MOST_REPEATS = 3;
 
+  private static final String MAY_LACK =
+      "compaction may have removed tombstones that the input lacks, since ";
+
   private final Intake intake;
   private final Topic topic;
+  private final Log log;
   private final MessageFormat format;
   private final long startMillis;
   private final long startRetentionMillis;
-  private final boolean isMirror;
   private final boolean mayLackStart;
 
   /** Whether the read depends on nothing from before it: a reload, or the filling of an input. */
@@ -38,42 +44,73 @@ final class TombstoneGuard {
   /** Whether the read begins or continues to fill an input, other than by a reload. */
   private final boolean isFirst;
 
+  /** The {@link Log#elections} when the first read or the reload began, or -1. */
+  private final long elections;
+
+  private boolean isMirror;
   private boolean hasCaughtUp;
   private long caughtUpMillis;
+  private long newestMillis;
+  private long newestReadMillis;
   private long retentionMillis;
   private boolean owesProof;
+  private boolean wasSlow;
   private boolean hasStrays;
+  private boolean lacksMessages;
   private boolean hasPassedGap;
-  private long messages;
+  private long digest;
   private int repeats;
 
-  /** Counts the messages that the topic now has in the range that was read. */
-  interface Recount {
-    long messages() throws InterruptedException, ExecutionException;
+  /** What the partitions' current leaders say. */
+  interface Log {
+    /** Returns whether a batch has passed an offset that is no message and no marker. */
+    boolean lacksOffsets(Offsets from, TopicReader.Fetched batch) throws InterruptedException;
+
+    /** See {@link Leaders#elections}. */
+    long elections() throws InterruptedException;
   }
 
-  /** {@code caughtUpMillis} is that of the intake's position, or later. */
-  TombstoneGuard(
-      Intake intake, Topic topic, MessageFormat format, long caughtUpMillis, long startMillis)
+  /** Gives the {@link #digestOf} the messages that the topic now has in the range that was read. */
+  interface Recount {
+    long digest() throws InterruptedException, ExecutionException;
+  }
+
+  /**
+   * How a read begins.
+   *
+   * @param caughtUpMillis that of the intake's position, or later
+   * @param elections see {@link Leaders#elections}
+   */
+  record Start(Offsets from, long millis, long caughtUpMillis, long elections) {}
+
+  TombstoneGuard(Intake intake, Topic topic, Log log, MessageFormat format, Start start)
       throws InterruptedException, ExecutionException {
     this.intake = intake;
     this.topic = topic;
+    this.log = log;
     this.format = format;
-    this.startMillis = startMillis;
-    startRetentionMillis = askRetentionMillis();
+    startMillis = start.millis;
+    Topic.Cleanup cleanup = topic.cleanup();
+    startRetentionMillis =
+        orDeclared(cleanup.compacts() ? cleanup.tombstoneMillis() : PositionEvidence.FOREVER);
     PositionEvidence saved = PositionEvidence.in(intake.position());
     Map<String, String> left = intake.rewind().map(Intake.Rewind::left).orElse(intake.position());
+    boolean isNew = intake.position().isEmpty();
     boolean fillsInput = !Offsets.hasBegun(intake.position()) && !intake.mayHaveRecords();
-    isFresh = fillsInput || (intake.position().isEmpty() && intake.reloads());
-    isFirst = !intake.reloads() && (fillsInput || saved.firstRead() != FirstRead.ENDED);
-    hasPassedGap = saved.firstRead() == FirstRead.WITH_GAP;
+    isFresh = fillsInput || (isNew && intake.reloads());
+    isFirst = !intake.reloads() && (fillsInput || isNew || saved.firstRead() != FirstRead.ENDED);
+    elections = isFresh ? start.elections : saved.elections();
+    lacksMessages =
+        saved.firstRead() == FirstRead.WITH_GAP
+            || (isNew && !format.unskippedBefore(start.from).isEmpty());
     isMirror =
         fillsInput
-            || (intake.position().isEmpty()
+            || (isNew
                 ? PositionEvidence.in(left).isMirror() && topic.isThatOf(left)
                 : saved.isMirror());
-    mayLackStart = !format.isDebezium() && (intake.position().isEmpty() || saved.mayLackStart());
-    this.caughtUpMillis = isFresh ? startMillis : caughtUpMillis;
+    mayLackStart = !format.isDebezium() && (isNew || saved.mayLackStart());
+    caughtUpMillis = isFresh ? startMillis : start.caughtUpMillis;
+    newestMillis = saved.newestMillis();
     hasStrays =
         saved.hasStrays() || (PositionEvidence.in(left).hasStrays() && topic.isThatOf(left));
     retentionMillis = startRetentionMillis;
@@ -86,29 +123,62 @@ final class TombstoneGuard {
     }
   }
 
+  /** Returns a sum that tells these messages' places from any others. */
+  static long digestOf(List<ConsumerRecord<byte[], byte[]>> messages) {
+    return messages.stream()
+        .mapToLong(
+            it -> new SplittableRandom(((long) it.partition() << 48) + it.offset()).nextLong())
+        .sum();
+  }
+
   PositionEvidence notes() {
-    FirstRead underWay = hasPassedGap ? FirstRead.WITH_GAP : FirstRead.WITHOUT_GAP;
-    FirstRead firstRead = isFirst && !hasCaughtUp ? underWay : FirstRead.ENDED;
+    boolean isUnderWay = isFirst && !hasCaughtUp;
+    FirstRead underWay = lacksMessages ? FirstRead.WITH_GAP : FirstRead.WITHOUT_GAP;
     return new PositionEvidence(
-        caughtUpMillis, retentionMillis, isMirror, owesProof, hasStrays, mayLackStart, firstRead);
+        caughtUpMillis,
+        newestMillis,
+        retentionMillis,
+        isMirror,
+        owesProof,
+        hasStrays,
+        mayLackStart,
+        isUnderWay ? underWay : FirstRead.ENDED,
+        isUnderWay ? elections : -1);
   }
 
   /**
-   * Returns whether this read may have taken a value of a deleted key. Compaction works by
-   * partition, so a tombstone that goes from one leaves the key's values in the others.
+   * Returns whether this read may have taken an old value of a key. Kafka cleans by partition, so a
+   * tombstone or a later value that goes from one leaves the key's values in the others.
    */
   boolean mayHaveOutlivedValues() {
-    return hasStrays && hasPassedGap;
+    return hasStrays && lacksMessages;
   }
 
-  /** Throws unless the batch may be accepted, with the {@link #notes} that hold afterwards. */
-  void check(Offsets from, TopicReader.Fetched batch)
+  boolean hasPassedGap() {
+    return hasPassedGap;
+  }
+
+  /**
+   * Throws unless the batch may be accepted, with the {@link #notes} that hold afterwards. Returns
+   * whether compaction has removed messages from it.
+   */
+  boolean check(Offsets from, TopicReader.Fetched batch)
       throws InterruptedException, ExecutionException {
-    messages += batch.messages().size();
-    hasStrays |=
-        retentionMillis != PositionEvidence.FOREVER
-            && batch.messages().stream().anyMatch(topic::isStray);
-    if (batch.to().sum() - from.sum() > batch.messages().size()) {
+    digest += digestOf(batch.messages());
+    for (ConsumerRecord<byte[], byte[]> message : batch.messages()) {
+      newestReadMillis = Math.max(newestReadMillis, message.timestamp());
+      if (!format.skips(message)) {
+        hasStrays = hasStrays || topic.isStray(message);
+        // Compaction discards a message without a key, though nobody has deleted its record.
+        isMirror &= message.key() != null;
+      }
+    }
+    boolean hasGap =
+        batch.to().sum() - from.sum() > batch.messages().size() && log.lacksOffsets(from, batch);
+    if (hasPassedGap && messagesShowLag()) {
+      // The gap lies in an earlier batch, so the next read would not see this doubt again.
+      throw intake.lost(MAY_LACK + lagOfMessages());
+    } else if (hasGap && format.takesTombstones()) {
       passGap();
     }
     if (isFirst && mayHaveOutlivedValues()) {
@@ -117,32 +187,37 @@ final class TombstoneGuard {
     if (batch.isLast() && batch.heldUp() == null) {
       caughtUp();
     }
+    return hasGap;
   }
 
   /** A read of one batch gives its proof before it accepts anything, and so can start over. */
   boolean mustRepeat(TopicReader.Fetched batch, Recount recount)
       throws InterruptedException, ExecutionException {
-    boolean isWholeRead = batch.isLast() && messages == batch.messages().size();
-    if (!owesProof || !isWholeRead || repeats++ == MOST_REPEATS) {
+    if (!owesProof
+        || !batch.isLast()
+        || digest != digestOf(batch.messages())
+        || repeats++ == MOST_REPEATS) {
       return false;
     }
     owesProof = false;
-    if (recount.messages() == messages) {
+    if (recount.digest() == digest) {
       return false;
     }
-    messages = 0;
+    digest = 0;
     hasCaughtUp = false;
     return true;
   }
 
   /**
-   * Ends a read. Compaction removes a key's values before its tombstone, so a fresh read that was
-   * too slow has still missed none if all that it took is there.
+   * Ends a read. A replica's cleaner removes a key's values before its tombstone. So a fresh read
+   * that was too slow, or has changed replicas, has still missed none if all that it took is there.
    */
   void prove(Recount recount) throws InterruptedException, ExecutionException {
-    if (owesProof && recount.messages() != messages) {
+    if (owesProof && recount.digest() != digest) {
       throw intake.lost(
-          "the topic was compacted during a read that took over half of its delete.retention.ms, so raise that first");
+          wasSlow
+              ? "the topic was compacted during a read that took over half of its delete.retention.ms, so raise that first"
+              : "a partition got a new leader during the read, and that one has compacted messages that were taken");
     }
     owesProof = false;
   }
@@ -151,6 +226,7 @@ final class TombstoneGuard {
   void caughtUp() {
     hasCaughtUp = true;
     caughtUpMillis = startMillis;
+    newestMillis = Math.max(newestMillis, newestReadMillis);
     retentionMillis = startRetentionMillis;
   }
 
@@ -160,9 +236,8 @@ final class TombstoneGuard {
   boolean outdates(PositionEvidence saved) {
     return saved.retentionMillis() != retentionMillis
         || saved.firstRead() != notes().firstRead()
-        || (format.leastRetentionMillis().isPresent()
-            && caughtUpMillis - saved.caughtUpMillis()
-                >= Math.max(SHORTEST_RENEWAL.toMillis(), retentionMillis / RENEWALS));
+        || Math.abs(caughtUpMillis - saved.caughtUpMillis())
+            >= Math.max(SHORTEST_RENEWAL.toMillis(), retentionMillis / RENEWALS);
   }
 
   private void askAboutMovedKeys() {
@@ -173,34 +248,76 @@ final class TombstoneGuard {
     throw new DeltaForgeException(
         ErrorCode.BAD_USAGE,
         """
-        The compacted topic has gaps, and keys that may have changed partitions, since they lie \
-        elsewhere than Java's producer would now put them. The source has stopped. %s with \
-        `source sync --reload --confirm missing`."""
+        Kafka has removed some of the topic's messages, and keys may have changed partitions, since \
+        they lie elsewhere than Java's producer would now put them. The source has stopped. %s \
+        with `source sync --reload --confirm missing`."""
             .formatted(RewindConsent.MOVED_KEYS));
   }
 
+  /** The gap shows that the topic has been compacted, whatever its policy is now. */
   private void passGap() throws InterruptedException, ExecutionException {
-    lowerRetention(askRetentionMillis());
-    if (retentionMillis == PositionEvidence.FOREVER || !format.takesTombstones()) {
-      return;
-    }
-    hasPassedGap = true;
+    lowerRetention(orDeclared(topic.cleanup().tombstoneMillis()));
     long lagMillis = System.currentTimeMillis() - caughtUpMillis;
-    boolean isLate = lagMillis < 0 || lagMillis > retentionMillis / 2;
+    boolean isLate = Math.abs(lagMillis) > retentionMillis / 2;
+    // Another replica may long have removed the tombstone of a value that the read has taken.
+    boolean hasNewLeader = elections >= 0 && log.elections() != elections;
     if (isFresh) {
-      owesProof |= isLate;
+      owesProof |= isLate || hasNewLeader;
+      wasSlow |= isLate;
+    } else if (hasNewLeader) {
+      throw doubt("a partition has a new leader, and the first read had not ended");
+    } else if (isLate && lagMillis > 0) {
+      throw doubt("the source has not caught up within half of the topic's delete.retention.ms");
     } else if (isLate) {
-      throw intake.lost(
-          "compaction may have removed tombstones that the input lacks, since the source has not caught up within half of the topic's delete.retention.ms");
+      String problem = "it last caught up at a time that this server's clock has long not reached";
+      // If the messages say so too, that time is false, and to wait for it would hide the lag.
+      throw newestReadMillis > 0 && caughtUpMillis - newestReadMillis > retentionMillis / 2
+          ? intake.lost(MAY_LACK + problem)
+          : doubt(problem + ". It goes on once the clock is right");
+    } else if (messagesShowLag()) {
+      throw doubt(lagOfMessages());
     } else if (format.leastRetentionMillis().isEmpty()) {
+      saveNotes();
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           """
-          The compacted topic has a gap in its unread offsets, which hides a delete if \
+          Compaction has left a gap in the unread offsets, which hides a delete if \
           delete.retention.ms was lowered meanwhile. The source has stopped. To declare that the \
           setting is never lower, %s. Otherwise use `source sync --reload`."""
               .formatted(
                   KafkaErrors.addAgainWith(MessageFormat.RETENTION + "=" + retentionMillis)));
+    }
+    lacksMessages = true;
+    hasPassedGap = true;
+  }
+
+  /**
+   * Our clock may have stood still with its machine. A producer's fast clock raises no doubt once
+   * the source has caught up with any of its messages.
+   */
+  private boolean messagesShowLag() {
+    return !isFresh
+        && !isFirst
+        && newestReadMillis - Math.max(caughtUpMillis, newestMillis) > retentionMillis / 2;
+  }
+
+  private static String lagOfMessages() {
+    return "by its messages' times the source has not caught up within half of the topic's delete.retention.ms. Check this server's clock and the producers'";
+  }
+
+  private RuntimeException doubt(String reason) {
+    saveNotes();
+    return intake.mismatch(MAY_LACK + reason);
+  }
+
+  /** The next read must know the last look's time, and a retention that has been raised since. */
+  private void saveNotes() {
+    PositionEvidence saved = PositionEvidence.in(intake.position());
+    if (intake.rewind().isEmpty()
+        && !intake.position().isEmpty()
+        && (saved.retentionMillis() != retentionMillis
+            || saved.caughtUpMillis() != caughtUpMillis)) {
+      intake.note(notes().addedTo(intake.position()), Map.of());
     }
   }
 
@@ -208,10 +325,7 @@ final class TombstoneGuard {
     retentionMillis = Math.min(retentionMillis, millis);
   }
 
-  private long askRetentionMillis() throws InterruptedException, ExecutionException {
-    Topic.Cleanup cleanup = topic.cleanup();
-    return Math.min(
-        cleanup.compacts() ? cleanup.tombstoneMillis() : PositionEvidence.FOREVER,
-        format.leastRetentionMillis().orElse(PositionEvidence.FOREVER));
+  private long orDeclared(long millis) {
+    return Math.min(millis, format.leastRetentionMillis().orElse(PositionEvidence.FOREVER));
   }
 }

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -46,6 +47,14 @@ record Topic(Admin admin, TopicDescription description) {
         policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
         policy.contains(TopicConfig.CLEANUP_POLICY_DELETE),
         Long.parseLong(config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value()));
+  }
+
+  List<Node> replicas() {
+    return description.partitions().stream()
+        .flatMap(it -> it.replicas().stream())
+        .filter(it -> !it.isEmpty())
+        .distinct()
+        .toList();
   }
 
   int partitions() {

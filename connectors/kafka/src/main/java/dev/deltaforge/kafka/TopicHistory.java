@@ -2,8 +2,10 @@ package dev.deltaforge.kafka;
 
 import static dev.deltaforge.kafka.KafkaErrors.addAgainWith;
 
+import dev.deltaforge.connect.source.Intake;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Judges one batch's messages, in their order, by what the topic has shown before them. That is
@@ -19,17 +21,36 @@ final class TopicHistory {
 
   private final MessageFormat format;
   private final BatchMarks marks;
+  private final Predicate<MessageChange> beginsProof;
   private boolean hasBegun;
 
-  /** {@code hasBegun} says whether any message came before the batch. */
-  TopicHistory(MessageFormat format, BatchMarks marks, boolean hasBegun) {
+  /**
+   * Begins a batch.
+   *
+   * @param hasBegun whether any message came before it
+   * @param beginsProof see {@link RowHistory#beginsProof}
+   */
+  TopicHistory(
+      MessageFormat format,
+      BatchMarks marks,
+      boolean hasBegun,
+      Predicate<MessageChange> beginsProof) {
+    this.beginsProof = beginsProof;
     this.format = format;
     this.marks = marks;
     this.hasBegun = hasBegun;
   }
 
-  static boolean hasOtherKeys(BatchMarks marks) {
-    return marks.has(OTHER_KEY);
+  /** A reload undoes the mark, and compaction may have removed the message that set it. */
+  static boolean hasHadOtherKeys(Intake intake) {
+    return intake.mark(OTHER_KEY).isPresent() || !intake.markHistory(OTHER_KEY).isEmpty();
+  }
+
+  /** Words the way to say that no delete was missed before a snapshot. */
+  static String vouchFor(String snapshot, ConnectorSettings settings) {
+    List<String> vouched = new ArrayList<>(settings.snapshots());
+    vouched.add(snapshot);
+    return addAgainWith(ConnectorSettings.SNAPSHOTS + "=" + String.join(",", vouched));
   }
 
   /** Returns the next message's line, or throws why the source stops there. */
@@ -79,16 +100,15 @@ final class TopicHistory {
     if (change.snapshot == null || marks.has(SNAPSHOT + change.snapshot)) {
       return;
     }
-    List<String> vouched = new ArrayList<>(format.connector().snapshots());
-    if (hasBegun && !vouched.contains(change.snapshot)) {
-      vouched.add(change.snapshot);
+    if (hasBegun
+        && !format.connector().snapshots().contains(change.snapshot)
+        && !beginsProof.test(change)) {
       throw KafkaErrors.at(
           change.message,
           "begins a new snapshot, which does not say what was deleted while Debezium was away",
           "If nothing was, %s. Otherwise %s"
               .formatted(
-                  addAgainWith(ConnectorSettings.SNAPSHOTS + "=" + String.join(",", vouched)),
-                  KafkaErrors.START_FROM_TABLE));
+                  vouchFor(change.snapshot, format.connector()), KafkaErrors.START_FROM_TABLE));
     }
     marks.set(SNAPSHOT + change.snapshot);
   }

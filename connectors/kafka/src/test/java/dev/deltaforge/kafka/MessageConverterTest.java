@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.api.input.Input;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,7 @@ class MessageConverterTest {
         new MessageConverter(
             input,
             input.shape(),
-            MessageFormat.of(Map.of("format", "debezium", "settings", "confirmed")));
+            MessageFormat.of(Map.of("format", "debezium", "settings", RequiredSettingsTest.SOUND)));
 
     assertThat(line("{'id':7}", null))
         .isEqualTo("{'id':7,'seen':null,'deleted':true}")
@@ -114,7 +115,7 @@ class MessageConverterTest {
             "replace.null.with.default=false",
             "REPLICA IDENTITY FULL",
             "DEFERRABLE",
-            "--option settings=confirmed");
+            "--option settings=FILE");
   }
 
   @Test
@@ -171,6 +172,69 @@ class MessageConverterTest {
   void bytesDoNotFillAString() {
     assertThatThrownBy(() -> typed("text", "'type':'bytes'", "'aGk='"))
         .hasMessageContaining("byte[]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'type':'bytes','name':'io.debezium.data.Bits'",
+        "'type':'int64','name':'io.debezium.time.MicroTime'",
+        "'type':'int32','name':'com.example.Cents'"
+      })
+  void aTypeThatIsNotConvertedFillsNoStringAtAnyDepth(String type) {
+    String value = type.contains("bytes") ? "'oA=='" : "7";
+    assertThatThrownBy(() -> typed("text", type, value)).hasMessageContaining("cannot fill");
+    String map = "'type':'map','keys':{'type':'string'},'values':{" + type + "}";
+    assertThatThrownBy(() -> typed("tags", map, "{'a':" + value + "}"))
+        .hasMessageContaining("cannot fill");
+  }
+
+  @Test
+  void nestedValuesAreConverted() {
+    record Price(String amount) {}
+    record Offer(long id, List<Price> prices, Map<LocalDate, Price> byDay) {}
+    Input<Offer> input = Input.of("offers", Offer.class, "id");
+    converter =
+        new MessageConverter(
+            input,
+            input.shape(),
+            MessageFormat.of(
+                Map.of(
+                    "format",
+                    "debezium",
+                    "settings",
+                    RequiredSettingsTest.SOUND,
+                    "absent",
+                    "prices,byDay")));
+    String price =
+        "{'type':'struct','fields':[{'field':'amount','type':'bytes','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'2'}}]}";
+    String day = "{'type':'int32','name':'org.apache.kafka.connect.data.Date'}";
+
+    assertThat(typed("prices", "'type':'array','items':" + price, "[{'amount':'BNI=','x':1}]"))
+        .endsWith("[{'amount':'12.34','x':1}]}");
+    assertThat(
+            typed(
+                "byDay",
+                "'type':'map','keys':" + day + ",'values':" + price,
+                "[[1,{'amount':'BNI='}]]"))
+        .endsWith("[{'key':'1970-01-02','value':{'amount':'12.34'}}]}");
+  }
+
+  @Test
+  void anInfiniteDateOrTimeIsNoFiniteOne() {
+    assertThatThrownBy(
+            () -> typed("text", "'type':'int32','name':'io.debezium.time.Date'", "2146024644"))
+        .hasMessageContaining("infinite");
+    String micros = "'type':'int64','name':'io.debezium.time.MicroTimestamp'";
+    assertThatThrownBy(() -> typed("price", micros, "9223372036825200000"))
+        .hasMessageContaining("infinite");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'op':'u','after':{'id':1,'text':'a'}", "'op':'d'"})
+  void anUpdateOrADeleteNeedsItsOldRow(String change) {
+    assertThatThrownBy(() -> line("1", "{" + change + ",'source':{'connector':'postgresql'}}"))
+        .hasMessageContainingAll("no old row", "REPLICA IDENTITY FULL");
   }
 
   @Test
@@ -260,7 +324,7 @@ class MessageConverterTest {
   /** The events here leave out the columns that do not matter to them. */
   private static MessageConverter converter(Map<String, String> options) {
     Map<String, String> all = new HashMap<>(options);
-    all.put("settings", "confirmed");
+    all.put("settings", RequiredSettingsTest.SOUND);
     all.put("absent", "text,price,tags,hash");
     Input<Item> input = Input.of("items", Item.class, "id");
     return new MessageConverter(input, input.shape(), MessageFormat.of(all));

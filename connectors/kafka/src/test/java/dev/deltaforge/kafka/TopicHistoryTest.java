@@ -18,7 +18,7 @@ class TopicHistoryTest {
   record Item(String id, Optional<Long> n) {}
 
   private final Map<String, String> options =
-      new HashMap<>(Map.of("format", "debezium", "settings", "confirmed"));
+      new HashMap<>(Map.of("format", "debezium", "settings", RequiredSettingsTest.SOUND));
   private final Map<String, String> saved = new HashMap<>();
   private Input<Item> input = Input.of("items", Item.class, "id");
   private BatchMarks marks;
@@ -95,7 +95,7 @@ class TopicHistoryTest {
     if (history == null) {
       boolean hasBegun = marks != null;
       marks = new BatchMarks(name -> Optional.ofNullable(saved.get(name)));
-      history = new TopicHistory(format, marks, hasBegun);
+      history = new TopicHistory(format, marks, hasBegun, change -> false);
     }
     ConsumerRecord<byte[], byte[]> message = MessageConverterTest.message(key, value);
     MessageChange change = new MessageConverter(input, input.shape(), format).convert(message);

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table of PostgreSQL reaches a job through Debezium, Kafka Connect and a broker. */
 @Tag("long")
@@ -99,6 +100,7 @@ class DebeziumIT {
           CREATE TABLE items (id bigint PRIMARY KEY, body text, price numeric(20, 2), ratio numeric,
             day date, at timestamp, zoned timestamptz, days date[], size jsonb, note text, unused text);
           ALTER TABLE items ALTER body SET STORAGE EXTERNAL, ALTER unused SET STORAGE EXTERNAL;
+          ALTER TABLE items REPLICA IDENTITY FULL;
           INSERT INTO items SELECT i, repeat('é', CASE i WHEN 1 THEN 9000 ELSE 3 END),
             -123456789012345678.90, 0.125, '2027-01-31', '1969-01-31 09:30:00.123456',
             '2027-01-31 10:30:00+01', '{2027-02-01}', '{"width": 3}', NULL, repeat('x', 9000)
@@ -113,6 +115,7 @@ class DebeziumIT {
             UPDATE items SET id = 40 WHERE id = 4""");
         compareAt(11);
 
+        database.sql("ALTER TABLE items REPLICA IDENTITY DEFAULT");
         database.sql("UPDATE items SET price = 1.10 WHERE id = 1; DELETE FROM items WHERE id = 5");
         assertThatThrownBy(() -> compareAt(14))
             .hasMessageContainingAll(
@@ -167,11 +170,13 @@ class DebeziumIT {
             INSERT INTO items VALUES (i, i, DEFAULT, DEFAULT, 1.5, 1.5, now(), now(), now(), now(),
               '1 day', md5('')::uuid, '[1]', 'x', true, 1.5, '{1}', 'good') ON CONFLICT DO NOTHING $$;
           SELECT put(i) FROM generate_series(0, 5) i""");
-      connect.snapshot(
-          "first",
-          "value.converter=org.apache.kafka.connect.json.JsonConverter",
-          "value.converter.replace.null.with.default=false",
-          "value.converter.schemas.enable=" + schemas);
+      String[] settings = {
+        "value.converter=org.apache.kafka.connect.json.JsonConverter",
+        "value.converter.replace.null.with.default=false",
+        "event.converting.failure.handling.mode=fail",
+        "value.converter.schemas.enable=" + schemas
+      };
+      connect.snapshot("first", settings);
       awaitTheTable();
 
       var random = new Random(1);
@@ -183,6 +188,11 @@ class DebeziumIT {
         database.sql(statements.toString());
       }
       database.sql("SELECT put(i) FROM generate_series(100, 120) i");
+      awaitTheTable();
+
+      connect.kill();
+      database.sql("UPDATE items SET n = n + 1");
+      connect.snapshot("second", settings);
       awaitTheTable();
     }
   }
@@ -212,6 +222,7 @@ class DebeziumIT {
       database.sql(
           """
           CREATE TABLE items (id bigint PRIMARY KEY, n bigint NOT NULL, note text);
+          ALTER TABLE items REPLICA IDENTITY FULL;
           INSERT INTO items VALUES (1, 1, 'new'), (2, 2, 'new')""");
       connect.snapshot(
           "first",
@@ -336,6 +347,9 @@ class DebeziumIT {
       var options =
           new HashMap<>(Map.of("format", "debezium", "partial_updates", "skip", "nulls", "take"));
       add(url, options);
+      assertThatThrownBy(() -> syncAt(17)).hasMessageContainingAll("offset 8", "old row");
+      options.put("skip", "0:8");
+      add(url, options);
       options.put("snapshots", snapshotThatStops(17));
       add(url, options);
       syncAt(17);
@@ -423,6 +437,45 @@ class DebeziumIT {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "PostgreSQL logs no row of a partition that is dropped",
+      withExceptions = AssertionError.class)
+  void theRowsOfADroppedPartitionLeaveTheInput(
+      @TempDir Path databaseHome, @TempDir Path kafkaHome, @TempDir Path connectHome)
+      throws Exception {
+    try (var postgres = new PostgresServer(databaseHome);
+        var broker = new KafkaBroker(kafkaHome);
+        var store = new Library(folder);
+        var connect = new Connect(connectHome)) {
+      database = postgres;
+      kafka = broker;
+      library = store;
+      library.deploy(
+          "items",
+          (pipeline, books) ->
+              pipeline.output(
+                  "items", pipeline.input(Input.of("items", Counted.class, "id")), "id"));
+      add(kafka.create(TOPIC, 1), Map.of("format", "debezium"));
+      database.sql(
+          """
+          CREATE TABLE items (id bigint PRIMARY KEY, n bigint NOT NULL, note text) PARTITION BY LIST (id);
+          CREATE TABLE one PARTITION OF items FOR VALUES IN (1);
+          CREATE TABLE rest PARTITION OF items DEFAULT;
+          INSERT INTO items VALUES (1, 1, 'old')""");
+      connect.snapshot(
+          "first",
+          "table.include.list=public.items",
+          "publication.autocreate.mode=filtered",
+          "publish.via.partition.root=true");
+      syncAt(1);
+      database.sql("DROP TABLE one; INSERT INTO items VALUES (2, 2, 'new')");
+      syncAt(2);
+      library.service.run(Mode.AUTO, status -> {});
+      assertThat(library.export().get("items")).isEqualTo(database.rows("(SELECT * FROM items)"));
+    }
+  }
+
   private static String anyStatement(Random random, boolean changesKey) {
     int id = random.nextInt(6);
     int other = random.nextInt(6);
@@ -448,7 +501,7 @@ class DebeziumIT {
 
   private void add(String url, Map<String, String> given) {
     Map<String, String> options = new HashMap<>(given);
-    options.putAll(Map.of("settings", "confirmed", "time.zone", "UTC"));
+    options.putAll(Map.of("settings", KafkaBroker.DEBEZIUM_SETTINGS, "time.zone", "UTC"));
     library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
     library.service.addConnector(
         new ConnectorSpec(

@@ -25,6 +25,13 @@ import org.apache.kafka.common.serialization.StringSerializer;
 final class KafkaBroker extends ServerProcess {
   static final String PASSWORD = "pw \"of\" the\\test";
 
+  /** The option {@code settings} for a connector of Debezium that follows the guide. */
+  static final String DEBEZIUM_SETTINGS =
+      """
+      {"skipped.operations": "none", "event.converting.failure.handling.mode": "fail",
+       "value.converter": "org.apache.kafka.connect.json.JsonConverter",
+       "value.converter.replace.null.with.default": "false"}""";
+
   final int securePort = freePort();
   final Path certificate;
   final Admin admin;

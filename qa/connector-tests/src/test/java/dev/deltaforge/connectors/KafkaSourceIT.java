@@ -52,6 +52,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source on a real broker. */
 @Tag("ordered")
@@ -202,9 +203,9 @@ class KafkaSourceIT {
 
   @Test
   void aTopicOfRecordsIsReadFromWhereverItStarts() throws Exception {
-    put(0, "a", "1");
-    put(0, "b", "1");
-    expire(0, 1);
+    RecordMetadata first = send(null, "a", book("a", "1"));
+    send(null, "b", book("b", "1"));
+    expire(first.partition(), 1);
     assertThat(synced(Resume.NONE)).isEqualTo("b=1");
   }
 
@@ -363,15 +364,7 @@ class KafkaSourceIT {
   @ParameterizedTest
   @ValueSource(strings = {"own", "shared", "from elsewhere"})
   void aRetentionThatWasLoweredUnseenHidesNoTombstone(String key) throws Exception {
-    if (!key.equals("own")) {
-      library.publish(key.equals("shared") ? "loaded" : "gone", "1");
-    }
-    followCompacted(604800000);
-    put(0, key.equals("from elsewhere") ? "a" : "gone", "1");
-    library.syncSource("in", null);
-    kafka.configure(topic, "delete.retention.ms", "100");
-    deleteAndCompact("gone");
-    kafka.configure(topic, "delete.retention.ms", "604800000");
+    hideATombstone(key);
     stops("was lowered meanwhile", "delete.retention.ms=604800000", "--reload");
     if (key.equals("own")) {
       assertThat(synced(Resume.RELOAD)).isEqualTo("a=1");
@@ -379,6 +372,36 @@ class KafkaSourceIT {
       reloadAsksAboutKeys();
       assertThat(synced(Resume.RELOAD, MISSING, OVERWRITE)).contains("a=1 gone=1");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the source trusts the declared retention",
+      withExceptions = AssertionError.class)
+  void aRetentionThatWasBelowTheDeclaredOneHidesNoTombstone() throws Exception {
+    hideATombstone("own");
+    declareRetention(604800000);
+    stops("tombstones");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the source trusts the declared retention",
+      withExceptions = AssertionError.class)
+  void aRetentionThatWasBelowTheDeclaredOneHidesNoTombstoneOfASharedInput() throws Exception {
+    hideATombstone("shared");
+    declareRetention(604800000);
+    stops("tombstones");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the source trusts the declared retention",
+      withExceptions = AssertionError.class)
+  void aRetentionThatWasBelowTheDeclaredOneHidesNoTombstoneOfAKeyFromElsewhere() throws Exception {
+    hideATombstone("from elsewhere");
+    declareRetention(604800000);
+    stops("tombstones");
   }
 
   @ParameterizedTest
@@ -481,23 +504,92 @@ class KafkaSourceIT {
   }
 
   @Test
+  void transactionsAreNotTakenForCompactionHoweverLateTheyAreRead() throws Exception {
+    followCompacted(1);
+    kafka.configure(topic, "segment.ms", "604800000");
+    put(0, "a", "1");
+    library.syncSource("in", null);
+    try (var producer = openTransaction(0)) {
+      producer.abortTransaction();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 0, "b", book("b", "1"))).get();
+      producer.commitTransaction();
+    }
+    kafka.awaitEnd(topic, 0, 5);
+    assertThat(synced(Resume.NONE)).isEqualTo("a=1 b=1");
+  }
+
+  @Test
+  void compactionThatWasOnOnlyBetweenTwoReadsHidesNoTombstone() throws Exception {
+    followCompacted(100);
+    kafka.configure(topic, "cleanup.policy", "delete");
+    put(0, "gone", "1");
+    library.syncSource("in", null);
+    kafka.configure(topic, "cleanup.policy", "compact");
+    deleteAndCompact("gone");
+    kafka.configure(topic, "cleanup.policy", "delete");
+    stops("removed tombstones");
+    reloadAsksAboutKeys();
+  }
+
+  @Test
+  void aReloadKeepsTheRecordsOfMessagesThatHadNoKey() throws Exception {
+    followCompacted(604800000);
+    kafka.configure(topic, "cleanup.policy", "delete");
+    send(0, null, book("old", "1"));
+    library.syncSource("in", null);
+    kafka.configure(topic, "cleanup.policy", "compact");
+    overwriteUntilCompacted(0, "a", book("a", "1"));
+    reloadAsksAboutKeys();
+    assertThat(synced(Resume.RELOAD, MISSING)).isEqualTo("a=1 old=1");
+  }
+
+  @Test
+  void aFirstReadAsksIfAMovedKeysLaterMessagesMayHaveExpired() throws Exception {
+    int home = send(null, "gone", null).partition();
+    put(1 - home, "gone", "1");
+    expire(home, 1);
+    stops("changed partitions", "--reload --confirm missing");
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("another partition");
+    assertThat(library.store.accepted()).isZero();
+  }
+
+  @Test
+  void aTablesEventsFillNoOrderedInput() {
+    library.deploy(Input.of("books", Library.Book.class, "id").orderedBy("seen"));
+    add(Map.of("format", "debezium"));
+    stops("orderedBy");
+  }
+
+  @Test
+  void noReplayOrReloadPassesAnOldRowThatTheEventsDisprove() throws Exception {
+    String event =
+        "{\"op\": \"u\", \"before\": %s, \"after\": %s, \"source\": {\"connector\": \"postgresql\", \"lsn\": %d}}";
+    add(Map.of("format", "debezium"));
+    for (int i = 1; i <= 12; i++) {
+      send(0, "a", event.formatted(book("a", "" + (i - 1)), book("a", "" + i), i));
+      assertThat(synced(Resume.NONE)).isEqualTo("a=" + i);
+    }
+    assertThat(synced(Resume.RELOAD)).isEqualTo("a=12");
+    library.store.rollBack("undo", 3, true);
+    assertThat(synced(Resume.REPLAY)).isEqualTo("a=12");
+
+    send(0, "a", event.formatted(book("a", "3"), book("a", "13"), 13));
+    stops("offset 12", "old row");
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContainingAll("offset 12", "old row");
+  }
+
+  @Test
   void aLookThatFoundNothingCountsForTheNextProcess() throws Exception {
     followCompacted(604800000);
     declareRetention(40_000);
     put(0, "a", "1");
     library.syncSource("in", null);
-    try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
-      producer.initTransactions();
-      Thread.sleep(20_000);
-      long accepted = library.store.accepted();
-      library.syncSource("in", null);
-      assertThat(library.store.accepted()).as("no empty batch").isEqualTo(accepted);
-      producer.beginTransaction();
-      producer.send(new ProducerRecord<>(topic, 0, "b", book("b", "1"))).get();
-      producer.abortTransaction();
-    }
-    put(0, "c", "1");
-    kafka.awaitEnd(topic, 0, 4);
+    Thread.sleep(20_000);
+    long accepted = library.store.accepted();
+    library.syncSource("in", null);
+    assertThat(library.store.accepted()).as("no empty batch").isEqualTo(accepted);
+    overwriteUntilCompacted(0, "c", book("c", "1"));
     library.syncSource("in", null);
     assertThat(published()).isEqualTo("a=1 c=1");
   }
@@ -1017,12 +1109,25 @@ class KafkaSourceIT {
     Map<String, String> options = new HashMap<>(given);
     options.putIfAbsent("format", "records");
     if (options.get("format").equals("debezium")) {
-      options.put("settings", "confirmed");
+      options.put("settings", KafkaBroker.DEBEZIUM_SETTINGS);
     }
     library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
     library.service.addConnector(
         new ConnectorSpec(ConnectorSpec.Kind.SOURCE, "in", url, List.of(), Map.of(), options),
         null);
+  }
+
+  /** Has Kafka remove a tombstone between two reads, under a briefly lowered retention. */
+  private void hideATombstone(String key) throws Exception {
+    if (!key.equals("own")) {
+      library.publish(key.equals("shared") ? "loaded" : "gone", "1");
+    }
+    followCompacted(604800000);
+    put(0, key.equals("from elsewhere") ? "a" : "gone", "1");
+    library.syncSource("in", null);
+    kafka.configure(topic, "delete.retention.ms", "100");
+    deleteAndCompact("gone");
+    kafka.configure(topic, "delete.retention.ms", "604800000");
   }
 
   private void declareRetention(long millis) {

@@ -2,9 +2,14 @@ package dev.deltaforge.cli.command.connect;
 
 import dev.deltaforge.cli.command.TargetCommand;
 import dev.deltaforge.client.Service;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.DebeziumSettings;
 import dev.deltaforge.protocol.LocalPaths;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -48,6 +53,9 @@ final class AddSourceCommand extends TargetCommand {
   protected int call(Service service) {
     String from =
         url.startsWith(TABLE) ? TABLE + absolute(url.substring(TABLE.length())) : absolute(url);
+    if (url.startsWith("kafka:")) {
+      options.computeIfPresent(DebeziumSettings.OPTION, (option, file) -> settingsIn(file));
+    }
     var source =
         new ConnectorSpec(
             ConnectorSpec.Kind.SOURCE,
@@ -64,6 +72,23 @@ final class AddSourceCommand extends TargetCommand {
                 .formatted(
                     name,
                     added.source() == null ? "" : ", which goes on from the position that it has"));
+  }
+
+  /** The servers may not have the file, and must not save its passwords. */
+  private static String settingsIn(String file) {
+    if (file.equals(DebeziumSettings.FORMER_WORD)) {
+      // The source's refusal says what to do.
+      return file;
+    }
+    try {
+      return DebeziumSettings.optionFor(
+          file.startsWith("{") ? file : Files.readString(Path.of(file)));
+    } catch (IOException e) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "Cannot read the file %s, which must have the connector's JSON.".formatted(file),
+          e);
+    }
   }
 
   /** The servers have another current folder. */

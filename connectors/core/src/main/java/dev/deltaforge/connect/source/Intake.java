@@ -5,6 +5,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.SyncRequest.Consent;
+import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.metadata.SourceMarks.Mark;
 import java.io.IOException;
 import java.util.List;
@@ -14,6 +15,12 @@ import java.util.function.Consumer;
 
 /** The store, as a {@link Source} sees it during one read. */
 public interface Intake {
+  /**
+   * Begins the key of a mark that describes the other system, and not the input. No replay or
+   * reload undoes it, and its earlier values are not kept.
+   */
+  String LASTING = SourceMarks.LASTING;
+
   /** Returns the input that gets the records. */
   Input<?> input();
 

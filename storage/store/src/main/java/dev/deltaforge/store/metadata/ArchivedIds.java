@@ -27,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -99,6 +100,25 @@ public record ArchivedIds(
   /** Adds rows to a Z-set, and compacts its smallest segments with them. */
   static List<Segment> plus(
       List<Segment> segments, List<byte[]> rows, SegmentFile file, FileIO files) {
+    return plus(
+        segments,
+        rows,
+        file,
+        files,
+        (merge, writer) -> {
+          while (merge.next()) {
+            writer.add(merge);
+          }
+        });
+  }
+
+  /** As the other {@code plus}, but {@code copy} chooses which of the merged rows stay. */
+  static List<Segment> plus(
+      List<Segment> segments,
+      List<byte[]> rows,
+      SegmentFile file,
+      FileIO files,
+      BiConsumer<Cursor, SegmentWriter> copy) {
     int spared = segments.size();
     for (long size = rows.size();
         spared > 0 && segments.get(spared - 1).entries() < GROWTH * size; ) {
@@ -109,9 +129,7 @@ public record ArchivedIds(
       List<Cursor> sources = new ArrayList<>(List.of(new Rows(rows)));
       segments.subList(spared, segments.size()).forEach(old -> sources.add(reader.cursor(old)));
       SegmentWriter writer = file.segment(Layout.PROBED);
-      for (MergingCursor merge = MergingCursor.of(sources); merge.next(); ) {
-        writer.add(merge);
-      }
+      copy.accept(MergingCursor.of(sources), writer);
       writer.finish().ifPresent(next::add);
     }
     return next;

@@ -14,6 +14,7 @@ import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.SegmentWriter;
 import dev.deltaforge.zset.ZSetCursor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,9 +26,13 @@ import java.util.function.Consumer;
  * of texts, as a Z-set that grows like {@link ArchivedIds}. For one thread.
  *
  * <p>A row is a key, a step and the key's value from that step on, or an empty text for none. No
- * row is ever removed, so the newest segments can give the marks of any earlier step.
+ * row is ever removed, so the newest segments can give the marks of any earlier step. Only {@link
+ * #LASTING} marks differ.
  */
 public final class SourceMarks implements AutoCloseable {
+  /** Begins the key of a mark that has its newest value at every step. Merges drop the others. */
+  public static final String LASTING = "/~";
+
   private static final String PREFIX = "marks.";
   private static final long NEWEST = Long.MAX_VALUE;
 
@@ -75,7 +80,7 @@ public final class SourceMarks implements AutoCloseable {
 
   /** Returns a key's value. Keys cost least in their order. */
   public Optional<String> get(String key) {
-    return valueIn(history(key), asOf);
+    return valueIn(history(key), key.startsWith(LASTING) ? NEWEST : asOf);
   }
 
   /** Returns all values that a key has had, oldest first, also after this view's step. */
@@ -122,7 +127,7 @@ public final class SourceMarks implements AutoCloseable {
     List<byte[]> rows =
         values.entrySet().stream().map(it -> rowOf(it.getKey(), step, it.getValue())).toList();
     try (SegmentFile file = newFile(source, step)) {
-      List<Segment> next = ArchivedIds.plus(base, rows, file, storage);
+      List<Segment> next = ArchivedIds.plus(base, rows, file, storage, this::copyKept);
       file.finish();
       return next;
     }
@@ -135,6 +140,18 @@ public final class SourceMarks implements AutoCloseable {
       value = mark.step <= step ? mark.value : value;
     }
     return Optional.of(value).filter(it -> !it.isEmpty());
+  }
+
+  private void copyKept(Cursor rows, SegmentWriter writer) {
+    for (boolean hasRow = rows.next(); hasRow; ) {
+      String key = keyOf(rows);
+      byte[] row;
+      do {
+        row = Arrays.copyOf(rows.row(), rows.length());
+        hasRow = rows.next();
+      } while (hasRow && key.startsWith(LASTING) && keyOf(rows).equals(key));
+      writer.add(row, row.length, 1);
+    }
   }
 
   /** Adds the rows that undo all later steps, but for the keys that the new step sets itself. */
@@ -155,7 +172,7 @@ public final class SourceMarks implements AutoCloseable {
           then = since <= asOf ? now : then;
           writer.add(rows.row(), rows.length(), 1);
         }
-        if (!then.equals(now) && !except.contains(key)) {
+        if (!then.equals(now) && !except.contains(key) && !key.startsWith(LASTING)) {
           byte[] row = rowOf(key, step, then);
           writer.add(row, row.length, 1);
         }

@@ -1,0 +1,89 @@
+package dev.deltaforge.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.deltaforge.protocol.json.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Stops at an event in which a declared column has another type or a later place than before. An
+ * {@code ALTER TABLE} that does so may rewrite every row, and sends no event for any.
+ */
+final class ColumnHistory {
+  private static final String LATEST = "columns";
+
+  /** Repeated events, and those of other partitions, may return to a layout that was taken. */
+  private static final String TAKEN = "columns ";
+
+  private final MessageFormat format;
+  private final BatchMarks marks;
+  private final List<String> fields;
+  private Layout last;
+
+  /** A table's columns in their order. A type is empty if the event has no schema. */
+  record Layout(List<String> names, List<String> types) {}
+
+  ColumnHistory(MessageFormat format, BatchMarks marks, List<String> fields) {
+    this.format = format;
+    this.marks = marks;
+    this.fields = fields;
+  }
+
+  void check(MessageChange change) {
+    if (change.isSkipped) {
+      // The operator may have submitted a snapshot in place of the events so far.
+      marks.put(LATEST, "");
+      last = null;
+    }
+    if (change.layout == null || change.layout.equals(last)) {
+      return;
+    }
+    last = change.layout;
+    String json = Json.WIRE.tree(last).toString();
+    String taken = TAKEN + UUID.nameUUIDFromBytes(json.getBytes(UTF_8));
+    if (marks.has(LATEST) && marks.has(taken)) {
+      return;
+    } else if (marks.has(LATEST) && change.snapshot == null) {
+      requireUnchanged(marks.read(LATEST, Layout.class), change);
+    }
+    marks.put(LATEST, json);
+    marks.set(taken);
+  }
+
+  private void requireUnchanged(Layout old, MessageChange change) {
+    List<String> changed =
+        last.names.stream()
+            .filter(name -> fields.stream().anyMatch(name::equalsIgnoreCase))
+            .filter(name -> hasChanged(name, old))
+            .toList();
+    String place = change.message.partition() + ":" + change.message.offset();
+    List<String> vouched = new ArrayList<>(format.connector().alterations());
+    if (!changed.isEmpty() && !vouched.contains(place)) {
+      vouched.add(place);
+      throw KafkaErrors.at(
+          change.message,
+          "shows that the columns %s have another type, or were dropped and added again, which changes rows without events"
+              .formatted(changed),
+          "If all values have stayed, %s. Otherwise %s"
+              .formatted(
+                  KafkaErrors.addAgainWith(
+                      ConnectorSettings.ALTERED + "=" + String.join(",", vouched)),
+                  KafkaErrors.START_FROM_TABLE));
+    }
+    change.isAltered = !changed.isEmpty();
+  }
+
+  private boolean hasChanged(String name, Layout old) {
+    int was = old.names.indexOf(name);
+    if (was < 0) {
+      return false;
+    }
+    int is = last.names.indexOf(name);
+    String oldType = old.types.get(was);
+    String type = last.types.get(is);
+    return (!oldType.isEmpty() && !type.isEmpty() && !oldType.equals(type))
+        || last.names.subList(0, is).stream().anyMatch(it -> old.names.indexOf(it) > was);
+  }
+}

@@ -1,0 +1,35 @@
+# Debezium's old rows must follow from its earlier events
+
+## The problem
+
+[Declarations](kafka-declarations.md) were true when they were made, and a later `ALTER TABLE` made them false. Trials on a real Debezium then lost rows under a deferrable key, deleted row 0 under an index as the identity, and kept cents beside euros. In each case some event's old row was missing, or was not the row that its key had.
+
+## The decision
+
+- The connector's JSON replaces the word `confirmed`. The client strips it to the checked settings, since the store saves options and the JSON has a password.
+- `RowHistory` keeps a mark for each key: a hash of the declared columns, and the highest LSN. An event with a higher LSN must have that row as its old one.
+- A repeated event has no higher LSN, so it is applied unchecked. A snapshot's row may already include a change, if that change's transaction is not younger than the snapshot's, or was committed before the row was read.
+- `ColumnHistory` stops at a declared column's new type or later place, which also shows in a table that only gets inserts. `altered` passes a harmless one, such as `int` to `bigint`, whose events equal those of a `USING` that changes values.
+- `SnapshotProof` takes a later snapshot if it shows every earlier row.
+
+These options were reasoned about, and not built.
+
+| option | why not |
+| --- | --- |
+| Compare with the input's record | Quarantines, corrections, rollbacks and new fields make that differ soundly. It has no LSN, and pending batches would have to be searched |
+| Ordinary marks | They keep their history, so they would grow with every update. A reload would undo them, and so pass the event that had stopped the source. Marks under `/~` keep one value and outlast a reload |
+| A fixed number of slots for recent keys | Row 0 may have left its slot when a false delete names it |
+| One LSN for each partition | Transactions interleave, so only a key's LSNs rise |
+| Drop repeated events | After a database is restored, new events have old LSNs |
+| Have the servers read the JSON | Each would need a file with the database's password |
+
+## What it costs
+
+Each event costs two hashes and a lookup, and each key that was ever seen keeps a mark of about 70 bytes before compression. A mark has only hashes, and quotes no row.
+
+## What it does not see
+
+- **A dropped partition.** PostgreSQL logs none of its rows, so the topic has the bytes of one whose rows were never touched again. `DebeziumIT.theRowsOfADroppedPartitionLeaveTheInput` shows it. The same holds for a rewrite that keeps a column's type and place, until a rewritten row changes.
+- **A JSON that is not the connector's,** as after the connector was edited.
+- **A key without a mark.** Marks begin anew after an upgrade from format 8, a skipped message, a change of the input's fields, a gap from compaction, and in a reload of more new events than a sixteenth of the heap can mark. The key's next event then passes unchecked.
+- **Other databases' old rows.** Only PostgreSQL's places in the log were tried.
