@@ -29,7 +29,7 @@ final class Calls {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(1);
-  private static final int UPLOAD_AGAIN = 503;
+  private static final int STAGE_AGAIN = 410;
 
   private final List<String> servers;
   private final Http http;
@@ -155,7 +155,7 @@ final class Calls {
   /** Offers the files of an accepted batch under another id. */
   void acceptSpent(String server, String id, List<String> receipts) {
     Answer answer = offer(server, id, receipts);
-    record(new Misused(answer.call(), id, UPLOAD_AGAIN, answer.status()));
+    record(new Misused(answer.call(), id, STAGE_AGAIN, answer.status()));
   }
 
   void misuse(String server, String id, String lines, int expectedStatus) {
