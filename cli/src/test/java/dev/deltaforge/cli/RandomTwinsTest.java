@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("seeded")
 class RandomTwinsTest {
   private static final int MOVES = 3;
+  private static final String IN_DOUBT = "the line may be late, or of a new record";
 
   private static Path jar;
 
@@ -153,18 +154,34 @@ class RandomTwinsTest {
   private void landAFile() throws IOException {
     Path file = write("drop/%04d.jsonl".formatted(step), "docs");
     Files.setLastModifiedTime(file, FileTime.fromMillis(1000L * step));
-    if (twins.both("source", "sync", twins.stores(), "in").code() != 0) {
+    Cli.Result sync = twins.both("source", "sync", twins.stores(), "in");
+    if (sync.err().contains(IN_DOUBT)) {
+      Files.writeString(file, withoutOrderValues(Files.readString(file)));
+      Files.setLastModifiedTime(file, FileTime.fromMillis(1000L * step));
+      sync = twins.both("source", "sync", twins.stores(), "in");
+    }
+    if (sync.code() != 0) {
       mayDependOnAVersion = true;
-      String answer = anyOf("--replay", "--replay", "--skip");
-      if (answer.equals("--replay")) {
-        twins
-            .both("source", "sync", twins.stores(), "in", answer, "--confirm=overwrite")
-            .succeeded();
-      } else {
-        twins.both("source", "sync", twins.stores(), "in", answer).succeeded();
+      if (anyOf(false, false, true) || !replays()) {
+        twins.both("source", "sync", twins.stores(), "in", "--skip").succeeded();
         versions.clear(); // So that a later replay has only the newest files.
       }
     }
+  }
+
+  /** Returns false if a snapshot has since left a line in doubt. Any other refusal fails. */
+  private boolean replays() {
+    Cli.Result replay =
+        twins.both("source", "sync", twins.stores(), "in", "--replay", "--confirm=overwrite");
+    if (replay.err().contains(IN_DOUBT)) {
+      return false;
+    }
+    replay.succeeded();
+    return true;
+  }
+
+  private static String withoutOrderValues(String lines) {
+    return lines.replaceAll("\"(at|seen)\": \\d+", "\"$1\": null");
   }
 
   private void rollBack(String id) {
