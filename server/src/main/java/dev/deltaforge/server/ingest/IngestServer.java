@@ -69,9 +69,7 @@ public final class IngestServer implements AutoCloseable {
       ListenAddress address,
       Optional<ResidentWorker.Settings> tasks) {
     var peers = new Peers(store, address.tokens(), Release.OWN);
-    worker = tasks.map(settings -> new ResidentWorker(store, peers, address.host(), settings));
-    peers.serve(
-        ResidentWorker.TOPIC, String.class, url -> worker.map(it -> it.describe(url)).orElse(null));
+    
     var calls = new LongCalls(peers);
     var roster = new Roster(System::nanoTime);
     socket = new OwnerSocket(peers, address.host());
@@ -114,6 +112,16 @@ public final class IngestServer implements AutoCloseable {
     FingerprintCache cache =
         ingest.markings().newCache(OwnerLookup.cacheBytes(4), range -> segmentsOf(range, calls));
     socket.listen(URI.create(url).getPort(), question -> lookup.answer(url, cache, question));
+    // Last, since a process that cannot start must not draw a run to itself.
+    try {
+      worker = tasks.map(settings -> new ResidentWorker(store, peers, address.host(), settings));
+    } catch (DeltaForgeException e) {
+      socket.close();
+      listener.close();
+      throw e;
+    }
+    peers.serve(
+        ResidentWorker.TOPIC, String.class, own -> worker.map(it -> it.describe(own)).orElse(null));
     leader.start(url);
   }
 
