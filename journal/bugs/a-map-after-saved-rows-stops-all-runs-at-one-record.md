@@ -1,16 +1,14 @@
-# A map after `saved` stops all runs at one record (open)
+# A map after `saved` stopped all runs at one record
 
 **Found by** an independent trial of the core.
 
-**How it shows.** A plain map that follows `saved` throws on one row. The run fails without naming a record, also under `--on-poison quarantine`.
+**How it showed.** A plain map that followed `saved` threw on one row. The run failed without naming a record, also under `--on-poison quarantine`.
 
 **Cause.** Those maps run in a later stage, on the saved rows, which do not say from which record they came.
 
-**Options.** None was built.
+**Fix.** When the code of a job with saved rows fails and names no record, the map stage runs once more. Each record's saved rows then also pass the later maps, to no effect, and records are blamed by the usual evidence. That run always ends after its maps, so nothing of it is published.
+To run those maps in the mapper for good was rejected. Their rows would enter each record's output hash, and a change of them could no longer be filled in from the saved rows.
 
-- To run these maps in the mapper puts their rows into each record's output hash. A change of them could then no longer be filled in from the saved rows, which is what `saved` is for.
-- The failure could carry its row's hash, and a second pass of the mappers could name the records that emit it. That needs the failure to recur in fresh classes first, as a mapper's does, and covers no loop or death.
+**Test.** `PoisonRecordTest.aMapAfterSavedRowsNamesItsRecords` and `aReducerAfterSavedRowsNamesNoRecord`.
 
-**Until then.** Use `tryMap` after `saved`, or deploy a fix, which starts from the saved rows.
-
-**Test.** The script of this name in `qa/defects/poison-records`, which is expected to fail.
+**Cost.** Such a job's failures take one more map stage. A map after `saved` that ends its process still names no record, and nor does a key function there.

@@ -43,7 +43,8 @@ public record PendingInput(
     Map<String, List<Part>> superseded,
     Map<String, PendingOperations> operations,
     Map<String, List<Batch>> batches,
-    Optional<MapShare> share) {
+    Optional<MapShare> share,
+    boolean triesLaterMaps) {
   /** What a marker counts as in estimates of work, since its key is still compared. */
   public static final int MARKER_BYTES = 256;
 
@@ -65,11 +66,18 @@ public record PendingInput(
     }
     Map<String, PendingOperations> operations = new HashMap<>();
     byInput.forEach((input, own) -> operations.put(input, PendingOperations.of(own)));
-    return new PendingInput(parts, replaced, superseded, operations, byInput, Optional.empty());
+    return new PendingInput(
+        parts, replaced, superseded, operations, byInput, Optional.empty(), false);
   }
 
   public PendingInput mapping(MapShare only) {
-    return new PendingInput(parts, replaced, superseded, operations, batches, Optional.of(only));
+    return new PendingInput(
+        parts, replaced, superseded, operations, batches, Optional.of(only), triesLaterMaps);
+  }
+
+  /** Returns the same, for maps that also try those which follow saved rows. */
+  public PendingInput tryingLaterMaps() {
+    return new PendingInput(parts, replaced, superseded, operations, batches, share, true);
   }
 
   /**

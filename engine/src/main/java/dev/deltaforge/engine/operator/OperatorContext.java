@@ -46,11 +46,12 @@ public final class OperatorContext {
   private BackfillScope scope = BackfillScope.ALL;
   private Supplier<Optional<FreshCopy>> freshCopies = Optional::empty;
   private BooleanSupplier mayCall = () -> true;
+  private boolean triesLaterMaps;
   private RowOutput output;
   private long source;
   private Serializable reported;
   private IntConsumer afterKey = partition -> {};
-  private Map<Sink.Factory<?>, Sink<?>> opening;
+  private Map<Object, Sink<?>> opening;
 
   public OperatorContext(
       String operator,
@@ -93,6 +94,17 @@ public final class OperatorContext {
   public OperatorContext withFreshCopies(Supplier<Optional<FreshCopy>> copies) {
     freshCopies = copies;
     return this;
+  }
+
+  /**
+   * Has the maps that follow saved rows run here too, to no effect. Call it before opening sinks.
+   */
+  public void tryLaterMaps() {
+    triesLaterMaps = true;
+  }
+
+  public boolean triesLaterMaps() {
+    return triesLaterMaps;
   }
 
   public OperatorContext withCallPermit(BooleanSupplier permit) {
@@ -299,20 +311,20 @@ public final class OperatorContext {
   }
 
   /**
-   * Opens a sink, or returns the one that the same factory gave while the outermost sink was being
+   * Opens a sink, or returns the one that the same key gave while the outermost sink was being
    * opened. A later call gets new ones, as a sink that has failed stays so.
    */
-  @SuppressWarnings("unchecked") // A factory's sink is of the factory's own type.
-  public <T> Sink<T> openOnce(Sink.Factory<T> factory, Supplier<Sink<T>> open) {
+  @SuppressWarnings("unchecked") // A key always stands for sinks of one type.
+  public <T> Sink<T> openOnce(Object key, Supplier<Sink<T>> open) {
     boolean isOutermost = opening == null;
     if (isOutermost) {
       opening = new IdentityHashMap<>();
     }
     try {
-      if (!opening.containsKey(factory)) {
-        opening.put(factory, open.get());
+      if (!opening.containsKey(key)) {
+        opening.put(key, open.get());
       }
-      return (Sink<T>) opening.get(factory);
+      return (Sink<T>) opening.get(key);
     } finally {
       if (isOutermost) {
         opening = null;

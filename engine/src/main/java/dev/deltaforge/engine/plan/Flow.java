@@ -1,5 +1,8 @@
 package dev.deltaforge.engine.plan;
 
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.operator.CallbackGuard;
 import dev.deltaforge.engine.operator.OperatorContext;
@@ -25,6 +28,7 @@ final class Flow<T> implements Sink.Factory<T> {
   private final List<Flow<?>> onward = new ArrayList<>();
   private final Set<Integer> direct = new TreeSet<>();
   private final List<TopKFilter<T>> topKFilters = new ArrayList<>();
+
   private boolean servesTopKFilters;
   private boolean carriesAttempts;
 
@@ -32,7 +36,8 @@ final class Flow<T> implements Sink.Factory<T> {
   private record Branch<T>(
       Sink.Factory<T> consumer,
       Flow<?> next,
-      Optional<BiFunction<OperatorContext, Predicate<Object>, Sink<T>>> gatedMap) {}
+      Optional<BiFunction<OperatorContext, Predicate<Object>, Sink<T>>> gatedMap,
+      Optional<Sink.Factory<T>> mapsOnly) {}
 
   static Flow<?> straightTo(int... channels) {
     Flow<?> flow = new Flow<>();
@@ -49,7 +54,42 @@ final class Flow<T> implements Sink.Factory<T> {
 
   /** Adds a consumer that passes rows on to another flow. */
   void into(Sink.Factory<T> consumer, Flow<?> next) {
-    add(new Branch<>(consumer, next, Optional.empty()));
+    add(
+        new Branch<>(
+            consumer,
+            next,
+            Optional.empty(),
+            consumer instanceof Flow<T> same ? Optional.of(same::openMapsOnly) : Optional.empty()));
+  }
+
+  /**
+   * Adds the step that saves these rows, and passes them on as {@code saved} in a later stage. In a
+   * {@linkplain OperatorContext#triesLaterMaps trial}, the maps that follow it run here too.
+   */
+  void intoSaved(Codec<T> codec, int channel, Flow<T> saved) {
+    Sink.Factory<T> write = ChannelSinks.whole(codec, channel);
+    Sink.Factory<T> trial =
+        context -> {
+          Sink<T> later = saved.openMapsOnly(context);
+          RowWriter bytes = new RowWriter();
+          return (row, weight) -> {
+            codec.write(bytes.truncate(0), row);
+            later.acceptNew(() -> codec.read(new RowReader().reset(bytes.bytes(), 0)), weight);
+          };
+        };
+    Sink.Factory<T> both =
+        context -> {
+          Sink<T> first = write.open(context);
+          if (!context.triesLaterMaps()) {
+            return first;
+          }
+          Sink<T> second = trial.open(context);
+          return (row, weight) -> {
+            first.accept(row, weight);
+            second.accept(row, weight);
+          };
+        };
+    add(new Branch<>(both, straightTo(channel), Optional.empty(), Optional.of(trial)));
   }
 
   private void add(Branch<T> branch) {
@@ -67,7 +107,8 @@ final class Flow<T> implements Sink.Factory<T> {
             next.carriesAttempts
                 ? Optional.empty()
                 : Optional.of(
-                    (context, gate) -> mapInto(map, next, behind(gate, next.open(context))))));
+                    (context, gate) -> mapInto(map, next, behind(gate, next.open(context)))),
+            Optional.of(context -> mapInto(map, next, next.openMapsOnly(context)))));
   }
 
   private static <R> Sink<R> behind(Predicate<Object> gate, Sink<R> results) {
@@ -161,6 +202,21 @@ final class Flow<T> implements Sink.Factory<T> {
 
   private static boolean isNeeded(Branch<?> branch, OperatorContext context) {
     return branch.next.leadsOn() && context.scope().needsRowsFor(branch.next::channels);
+  }
+
+  /** Returns what runs the maps that these rows would pass, and drops what those give. */
+  private Sink<T> openMapsOnly(OperatorContext context) {
+    return context.openOnce(consumers, () -> connectMaps(context));
+  }
+
+  private Sink<T> connectMaps(OperatorContext context) {
+    List<Sink<T>> sinks = new ArrayList<>();
+    for (Branch<T> branch : consumers) {
+      if (branch.next.leadsOn()) {
+        branch.mapsOnly.ifPresent(maps -> sinks.add(maps.open(context)));
+      }
+    }
+    return fork(sinks);
   }
 
   private Sink<T> connect(OperatorContext context) {

@@ -21,7 +21,7 @@ final class SavedRule {
     Flow<T> rows = step.output();
     String name = step.uniqueName(saved.name());
     int channel = step.add(new SavedRows<>(name, saved.rows(), rows), rows);
-    step.flowOf(saved.from()).into(ChannelSinks.whole(saved.rows(), channel), channel);
+    step.flowOf(saved.from()).intoSaved(saved.rows(), channel, rows);
     step.applied("'%s' saves its rows, so the steps after it are rebuilt from them.", name);
   }
 }

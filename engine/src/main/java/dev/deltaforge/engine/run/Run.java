@@ -8,6 +8,7 @@ import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.SourceCoordinator;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.operator.Coordinator;
+import dev.deltaforge.engine.operator.SavedRows;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.run.ModeChoice.ModeSelector;
@@ -17,6 +18,9 @@ import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import java.util.ArrayList;
@@ -78,10 +82,34 @@ public record Run(
   /** Returns the audited result, whose files are durable. */
   public RunResult compute(
       State base, PendingInput pending, ModeChoice requested, Destination destination) {
+    try {
+      return launch(base, pending, requested, destination);
+    } catch (DeltaForgeException e) {
+      boolean mayFollowSavedRows =
+          e.code() == ErrorCode.USER_CODE
+              && !(e instanceof PoisonRecordException)
+              && Plan.of(job.graph()).planNodes().stream()
+                  .anyMatch(it -> it.operator() instanceof SavedRows);
+      if (!mayFollowSavedRows) {
+        throw e;
+      }
+      // Saved rows do not tell their records. So the maps run again, with those that follow such
+      // rows, and the run ends there: with the records at fault, or else as it did before.
+      Runnable noRecordFails =
+          () -> {
+            throw e;
+          };
+      return afterMaps(noRecordFails)
+          .launch(base, pending.tryingLaterMaps(), requested, destination);
+    }
+  }
+
+  private RunResult launch(
+      State base, PendingInput pending, ModeChoice requested, Destination destination) {
     pending.checkDeclaredIn(job.graph());
     if (requested.jobChanged()) {
       // No phase has made the state this job's.
-      return compute(base, pending, ModeChoice.full(requested.reason()), destination);
+      return launch(base, pending, ModeChoice.full(requested.reason()), destination);
     }
     long shareBytes = pending.share().map(MapShare::bytes).orElse(0L);
     if (shareBytes > 0) {

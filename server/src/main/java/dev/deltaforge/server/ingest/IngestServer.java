@@ -69,7 +69,7 @@ public final class IngestServer implements AutoCloseable {
       ListenAddress address,
       Optional<ResidentWorker.Settings> tasks) {
     var peers = new Peers(store, address.tokens(), Release.OWN);
-    
+
     var calls = new LongCalls(peers);
     var roster = new Roster(System::nanoTime);
     socket = new OwnerSocket(peers, address.host());

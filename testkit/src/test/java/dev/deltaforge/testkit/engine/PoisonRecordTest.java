@@ -34,6 +34,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A run that fails on particular input records says which they are. */
 class PoisonRecordTest {
@@ -172,6 +174,53 @@ class PoisonRecordTest {
 
       assertThatThrownBy(driver::run).isInstanceOf(RuntimeException.class);
       assertThat(hasReturned).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INCREMENTAL", "FULL"})
+  void aMapAfterSavedRowsNamesItsRecords(Mode mode) {
+    Job job =
+        jobOf(
+            items -> {
+              Rows<Item> saved =
+                  items.map(Item.class, it -> new Item(it.id() + 100, 0)).saved("one");
+              var unused = saved.map(Item.class, it -> new Item(1 / (it.id() - 105), 0));
+              return saved
+                  .filter(it -> it.id() % 2 == 0)
+                  .union(saved.filter(it -> it.id() % 2 == 1))
+                  .saved("two")
+                  .map(
+                      Item.class, it -> new Item(it.id(), 1 / ((it.id() - 103) * (it.id() - 108))));
+            });
+    try (JobDriver driver = JobDriver.of(job)) {
+      submit(driver, 3);
+      driver.run();
+      submit(driver, 10);
+
+      assertThat(
+              catchThrowableOfType(PoisonRecordException.class, () -> driver.run(mode)).records())
+          .extracting(FailedRecord::key)
+          .containsExactlyInAnyOrder("3", "8");
+    }
+  }
+
+  @Test
+  void aReducerAfterSavedRowsNamesNoRecord() {
+    Job job =
+        jobOf(
+            items ->
+                items
+                    .saved("saved")
+                    .groupBy(Long.class, Item::id)
+                    .reduceWhole(
+                        "divide", Item.class, (id, all, out) -> out.accept(new Item(1 / id, 0))));
+    try (JobDriver driver = JobDriver.of(job)) {
+      submit(driver, 2);
+
+      assertThatThrownBy(driver::run)
+          .isNotInstanceOf(PoisonRecordException.class)
+          .hasMessageContaining("divide");
     }
   }
 

@@ -193,6 +193,7 @@ public final class InputCoordinator
         operator instanceof Mapper ? resultKeys.get(input) : null,
         0,
         pending.share().orElse(null),
+        pending.triesLaterMaps(),
         operator instanceof Mapper && !full ? slicesOf(operator, shard) : List.of());
   }
 
@@ -372,6 +373,7 @@ public final class InputCoordinator
       byte[] resultKey,
       int sampleEvery,
       MapShare share,
+      boolean triesLaterMaps,
       List<SampleRotation.Slice> toCheck)
       implements Serializable {
     static InputConfig of(OperatorContext context) {
@@ -393,6 +395,7 @@ public final class InputCoordinator
           resultKey,
           stride,
           share,
+          triesLaterMaps,
           List.of());
     }
   }

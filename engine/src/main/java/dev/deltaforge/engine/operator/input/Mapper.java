@@ -232,6 +232,9 @@ public record Mapper<T>(
       boolean dry = InputConfig.of(context).sampleEvery() > 0;
       made = new MapOutput(dry ? RowOutput.NOWHERE : context.output(), context);
       context.divertTo(made);
+      if (InputConfig.of(context).triesLaterMaps()) {
+        context.tryLaterMaps();
+      }
       cutoff = new EarlyCutoff(context);
       reader = readerFor(context);
       lanes = output.openWithGate(context, cutoff::passes).lanes();
