@@ -45,7 +45,8 @@ def used(machines: list[Counters], start: float, end: float) -> dict[str, float]
             grown[head] += (value - before[head]) * (1024 if head in ("sent", "disk_read", "disk_written") else 0.01)
     grown["busy"] = grown["user"] + grown["kernel"]
     grown["other"] = max(0, grown["busy"] - grown["workers"] - grown["datanode"] - grown["tunnel"])
-    grown["workers"] -= grown["compiler"] + grown["collector"]
+    # A new process's threads are found a few seconds late, with all that they have used so far.
+    grown["workers"] = max(0, grown["workers"] - grown["compiler"] - grown["collector"])
     return grown
 
 
@@ -62,18 +63,21 @@ class Phase:
 class Trial:
     workers: list[Counters] = field(default_factory=list)
     leaders: list[Counters] = field(default_factory=list)
+    others: list[Counters] = field(default_factory=list)
     stages: list[Stage] = field(default_factory=list)
     reads: list[Record] = field(default_factory=list)
     loads: dict[str, list[Record]] = field(default_factory=lambda: defaultdict(list))
 
     def add(self, folder: Path) -> None:
         stages = [Stage(line) for file in folder.glob("attempts.log*") for line in lines(file)]
-        self.stages += [stage for stage in stages if stage.winners]
+        # Compaction and the checks of files do not say what their work consists of.
+        self.stages += [stage for stage in stages if any(it.parts["cpu"] for it in stage.winners)]
         for file in folder.glob("counters.csv*"):
             if any(folder.glob("sequence-sizes*")):
                 self.workers.append(Counters(file))
-            elif stages:
-                self.leaders.append(Counters(file))
+            else:
+                self.others.append(Counters(file))
+                self.leaders += self.others[-1:] if stages else []
         self.reads += [second for file in folder.glob("read*.jsonl*") for second in lines(file)]
         for record in (record for file in folder.glob("sequence*.jsonl*") for record in lines(file)):
             self.loads[record["load"]].append({**record, "machine": folder.name})
@@ -85,7 +89,9 @@ class Trial:
 
     def stages_of(self, load: str) -> list[Stage]:
         start, end = self.span(load)
-        return sorted((it for it in self.stages if start <= it.began < end), key=lambda it: it.began)
+        # During a build the resident workers only warm up.
+        return sorted((it for it in self.stages if start <= it.began < end
+                       and (it.runner == "spark" or not load.endswith("build"))), key=lambda it: it.began)
 
     def phases(self, load: str) -> list[Phase]:
         def phase(name: str, began: float, event: str) -> list[Phase]:
@@ -96,8 +102,17 @@ class Trial:
         runs = [Phase(f"{it.name[:34]}{' (Spark)' * (it.runner == 'spark')}", it.began, [*map(it.finished, MARKS)], it)
                 for it in stages]
         start, end = self.span(load)
-        last_end = max((it.ended for it in stages if it.ended < end), default=start)
+        # Late uploads may get a run of their own, so this is the commit that most have waited for.
+        most_seen = percentile((it["seen"] for it in batches), 0.5) if batches else end
+        last_end = max((it.ended for it in stages if it.ended < most_seen), default=start)
         return phase("uploads", start, "acknowledged") + runs + phase("commit and notice", last_end, "seen")
+
+
+def most_stolen(machines: list[Counters], phase: Phase) -> float:
+    """Of the machine that lost most time to its host, returns which share that was of the time it wanted to run."""
+    uses = [used([it], phase.began, phase.began + phase.marks[0]) for it in machines]
+    steal, busy = max((it["steal"], it["busy"]) for it in uses)
+    return steal / max(1e-9, steal + busy)
 
 
 def percents(shares: list[Mapping[str, float]], heads: Iterable[str]) -> list[str]:
@@ -109,8 +124,8 @@ def commonest(counts: Counter[str]) -> str:
 
 
 def print_times(trial: Trial, rows: dict[str, list[tuple[float, Phase]]]) -> None:
-    print_heads("phase", "starts at, s", "50%", "90%", "last", "leader's cores", "tasks", "further attempts",
-                "why the last", "why the last tenth")
+    print_heads("phase", "starts at, s", "50%", "90%", "last", "leader's cores", "most steal outside the workers, %",
+                "tasks", "further attempts", "why the last", "why the last tenth")
     for name, same in rows.items():
         phases = [phase for _, phase in same]
         stages = [it.stage for it in phases if it.stage]
@@ -120,7 +135,8 @@ def print_times(trial: Trial, rows: dict[str, list[tuple[float, Phase]]]) -> Non
                  commonest(Counter(it.cause(it.winners[-1]) for it in stages)),
                  commonest(sum((it.tail() for it in stages), Counter()))] if stages else [""] * 4
         print_row(name, f"{median(phase.began - start for start, phase in same):.2f}",
-                  *(f"{median(marks):.2f}" for marks in zip(*(it.marks for it in phases))), f"{cores:.1f}", *cells)
+                  *(f"{median(marks):.2f}" for marks in zip(*(it.marks for it in phases))), f"{cores:.1f}",
+                  f"{100 * median(most_stolen(trial.others, it) for it in phases):.0f}", *cells)
 
 
 def print_shares(trial: Trial, rows: dict[str, list[tuple[float, Phase]]]) -> None:
