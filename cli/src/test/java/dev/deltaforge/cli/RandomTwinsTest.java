@@ -154,19 +154,24 @@ class RandomTwinsTest {
   private void landAFile() throws IOException {
     Path file = write("drop/%04d.jsonl".formatted(step), "docs");
     Files.setLastModifiedTime(file, FileTime.fromMillis(1000L * step));
-    Cli.Result sync = twins.both("source", "sync", twins.stores(), "in");
-    if (sync.err().contains(IN_DOUBT)) {
-      Files.writeString(file, withoutOrderValues(Files.readString(file)));
-      Files.setLastModifiedTime(file, FileTime.fromMillis(1000L * step));
-      sync = twins.both("source", "sync", twins.stores(), "in");
-    }
-    if (sync.code() != 0) {
+    if (sync(file).code() != 0) {
       mayDependOnAVersion = true;
       if (anyOf(false, false, true) || !replays()) {
-        twins.both("source", "sync", twins.stores(), "in", "--skip").succeeded();
+        sync(file, "--skip").succeeded();
         versions.clear(); // So that a later replay has only the newest files.
       }
     }
+  }
+
+  /** If a line of the newest file is in doubt, its producer says that the records are new. */
+  private Cli.Result sync(Path newest, String... answer) throws IOException {
+    Cli.Result sync = twins.both("source", "sync", twins.stores(), "in", List.of(answer));
+    if (!sync.err().contains(IN_DOUBT)) {
+      return sync;
+    }
+    Files.writeString(newest, withoutOrderValues(Files.readString(newest)));
+    Files.setLastModifiedTime(newest, FileTime.fromMillis(1000L * step));
+    return twins.both("source", "sync", twins.stores(), "in");
   }
 
   /** Returns false if a snapshot has since left a line in doubt. Any other refusal fails. */

@@ -191,11 +191,11 @@ class WebIndexTest {
     JsonNode outcome = demo.json();
     assertThat(outcome.at("/refresh/mode").asText()).isEqualTo("incremental");
     assertThat(outcome.get("verified").asBoolean()).isTrue();
-    List<String> next = demo.err().lines().filter(line -> line.contains("./deltaforge")).toList();
+    List<String> next = demo.err().lines().filter(line -> line.matches(" *deltaforge .*")).toList();
     assertThat(next).hasSize(5);
     for (String line : next.subList(0, 4)) {
       String command = line.replace("$STORE", folder + "/store").replace("| head", "");
-      Object[] words = command.replace("./deltaforge", "").strip().split(" ");
+      Object[] words = command.replaceFirst("deltaforge", "").strip().split(" ");
       assertThat(run(words).succeeded().out()).as(line).isNotEmpty();
     }
   }

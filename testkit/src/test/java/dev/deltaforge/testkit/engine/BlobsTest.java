@@ -623,7 +623,7 @@ class BlobsTest {
 
     try (Stream<Path> entries = Files.walk(folder.resolve("store/logs/versions"))) {
       for (Path entry : entries.filter(Files::isRegularFile).toList()) {
-        assertThat(ByteBuffer.wrap(Files.readAllBytes(entry)).getInt(4)).isEqualTo(8);
+        assertThat(ByteBuffer.wrap(Files.readAllBytes(entry)).getInt(4)).isEqualTo(9);
       }
     }
   }
