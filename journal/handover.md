@@ -30,4 +30,4 @@ Three traps showed on reading:
 
 ## The cost
 
-A tick that loses two workers under one task, or loses blocks twice, now waits for Spark to start. Before, it had one more try on the pairs, and then failed. A record that kills still ends two resident workers, and one that loops ends the owner and its partner.
+A tick that loses two workers under one task, or loses blocks twice, now waits for Spark to start. Before, it had one more try on the pairs, and then failed. A record that kills still ends two resident workers, and one that loops ends the owner and its partner. Where the executors hold the workers, a record that kills now costs eight of them, and not six, so the script of that older bug allows exactly eight.

@@ -47,7 +47,8 @@ def is_published(name, seconds_to_start):
     def published():
         return f"sound-{name}" in call("GET", f"{server}/v1/tables/out/rows?key=sound-{name}", token=TOKEN)[1]
 
-    until(lambda: published() or len(killed) - before >= (8 if seconds_to_start else 20), 220)
+    # Two executors end in the small run, and six in Spark's two searches. One more shows that a count was lost.
+    until(lambda: published() or len(killed) - before >= (9 if seconds_to_start else 20), 220)
     print(
         name,
         f"after {time.time() - began:.0f} s and {len(killed) - before} killed executors: published is",
