@@ -21,6 +21,9 @@ final class Redirects {
   private static final Pattern TO_ESCAPE =
       Pattern.compile("%\\p{XDigit}{2}|[^\\p{Alnum}._~!$&()*+,;=:@/?-]");
 
+  /** Crawlers may request an apostrophe or a bracket bare, so to escape it is to move. */
+  private static final List<String> OFTEN_BARE = List.of("%27", "%5B", "%5D");
+
   private static final HexFormat ESCAPES = HexFormat.of().withPrefix("%").withUpperCase();
 
   private Redirects() {}
@@ -40,6 +43,8 @@ final class Redirects {
   private static boolean leadsBack(String url, String target) {
     if (target.isEmpty()) {
       return true;
+    } else if (OFTEN_BARE.stream().anyMatch(it -> has(target, it) && !has(url, it))) {
+      return false;
     }
     try {
       URI own = inNormalForm(url, "");
@@ -50,6 +55,10 @@ final class Redirects {
     } catch (URISyntaxException | IllegalArgumentException garbled) {
       return target.equals(url);
     }
+  }
+
+  private static boolean has(String url, String escape) {
+    return url.toUpperCase(Locale.ROOT).contains(escape);
   }
 
   /** Gives one spelling to all the URLs for which a crawler sends the same request. */

@@ -48,6 +48,9 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
   /** Up to this size, memory is allocated from a record's stated length before its bytes arrive. */
   private static final int LARGEST_TRUSTED_SIZE = 1 << 20;
 
+  /** It has the response's header. No share of the buffers covers it. */
+  private static final int START_OF_TOO_LARGE = 128 << 10;
+
   /** As in Chromium. Parsed, a header of many short fields takes dozens of times its size. */
   private static final int LARGEST_HEADER = 256 << 10;
 
@@ -179,8 +182,7 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
           TransientResponses.reasonOf(head, url)
               .or(
                   () ->
-                      Optional.of(Firewalls.REASON)
-                          .filter(any -> isChallengingError(block, head, outgrow)));
+                      Optional.of(Firewalls.REASON).filter(any -> isChallengingError(block, head)));
       boolean isPage = !hasNoPage(status, type);
       if (status == 304) {
         return new WarcCapture(Kind.UNCHANGED, "status 304", head);
@@ -245,13 +247,14 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
   }
 
   /** Firewalls also send their challenges with these statuses, which would delete the page. */
-  private static boolean isChallengingError(byte[] block, Head head, LongConsumer outgrow) {
+  private static boolean isChallengingError(byte[] block, Head head) {
     if ((head.status() != 401 && head.status() != 403)
         || block.length - head.end() > Firewalls.LARGEST_CHALLENGE) {
       return false;
     }
     try {
-      return Firewalls.isChallenge(head.headers(), bodyOf(block, head, false, outgrow));
+      byte[] body = bodyOf(block, head, false, Firewalls.LARGEST_CHALLENGE, size -> {});
+      return Firewalls.isChallenge(head.headers(), body);
     } catch (IOException unreadable) {
       return false;
     }
@@ -287,11 +290,12 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
   private static byte[] blockOf(WarcRecord record, FetchFields wanted, LongConsumer outgrow)
       throws IOException {
     long size = record.body().size();
-    if (size > LARGEST_TRUSTED_SIZE) {
+    if (isTooLarge(record)) {
+      return record.body().stream().readNBytes(START_OF_TOO_LARGE);
+    } else if (size > LARGEST_TRUSTED_SIZE) {
       InputStream body = record.body().stream();
       byte[] start = body.readNBytes(FieldChunker.LARGE_RECORD);
       if (start.length < FieldChunker.LARGE_RECORD
-          || size > LARGEST_RESPONSE
           || !(wanted.needsBody() || isWanted(record, start, wanted))) {
         return start;
       }
@@ -306,6 +310,11 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
       }
     }
     return block.array();
+  }
+
+  /** Returns whether only a record's start is ever held in memory. */
+  static boolean isTooLarge(WarcRecord record) throws IOException {
+    return record.body().size() > LARGEST_RESPONSE;
   }
 
   /** Returns a response's body as it is stored, and without its framing, as far as it has them. */
@@ -363,9 +372,15 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html, byte[] body
 
   static byte[] bodyOf(byte[] block, Head head, boolean isCapped, LongConsumer outgrow)
       throws IOException {
-    ContentEncoding reader = new ContentEncoding(LARGEST_PAGE, isCapped, outgrow);
+    return bodyOf(block, head, isCapped, LARGEST_PAGE, outgrow);
+  }
+
+  private static byte[] bodyOf(
+      byte[] block, Head head, boolean isCapped, int most, LongConsumer outgrow)
+      throws IOException {
+    ContentEncoding reader = new ContentEncoding(most, isCapped, outgrow);
     byte[] body = new HttpBody(block, head.end(), head.headers(), isCapped).read();
-    if (body.length > LARGEST_PAGE) {
+    if (body.length > most) {
       throw new UnusablePage("it is too large");
     }
     List<String> codings = new ArrayList<>(head.headers().all("Content-Encoding"));

@@ -8,10 +8,12 @@ import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.formats.stream.StreamCompression;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -42,6 +44,10 @@ public final class WarcPages implements FieldChunker.Records {
   private final FetchFields wanted;
   private final Consumer<SkippedRecords> onSkipped;
   private final HeapLimits limits;
+
+  /** What {@link #prepare} has read already. */
+  private final Queue<List<NamedValue>> passed = new ArrayDeque<>();
+
   private InputStream in;
   private WarcRecord.Reader archive;
   private final DistantRequests requests = new DistantRequests();
@@ -112,6 +118,23 @@ public final class WarcPages implements FieldChunker.Records {
 
   @Override
   public List<NamedValue> next(Runnable outgrow) throws IOException {
+    return passed.isEmpty() ? read(outgrow) : passed.remove();
+  }
+
+  /** A record that is too large to be read, such as a video, is passed over as it arrives. */
+  @Override
+  public void prepare(LongConsumer gather) {
+    try {
+      while (sizeAhead() > 0 && WarcCapture.isTooLarge(ahead.record())) {
+        passed.add(read(() -> {}));
+      }
+    } catch (IOException e) {
+      failureAhead = e;
+    }
+    gather.accept(bytesForNext());
+  }
+
+  private List<NamedValue> read(Runnable outgrow) throws IOException {
     try {
       if (notesPassed > 0) {
         notesPassed--;
@@ -143,15 +166,18 @@ public final class WarcPages implements FieldChunker.Records {
     }
   }
 
-  /** Begins the next record, whose header lies within the look ahead of the last. */
   @Override
   public long bytesForNext() {
+    return passed.isEmpty() ? Math.min(sizeAhead(), Long.MAX_VALUE - READ_AHEAD) + READ_AHEAD : 0;
+  }
+
+  /** Begins the next record, whose header lies within the look ahead of the last. */
+  private long sizeAhead() {
     if (ahead == null && failureAhead == null) {
       lookAhead();
     }
     try {
-      long size = ahead == null || ahead.record() == null ? 0 : ahead.record().body().size();
-      return Math.min(size, Long.MAX_VALUE - READ_AHEAD) + READ_AHEAD;
+      return failureAhead != null || ahead.record() == null ? 0 : ahead.record().body().size();
     } catch (IOException e) {
       failureAhead = e;
       return 0;

@@ -32,6 +32,11 @@ public final class FieldChunker extends Chunker<FieldChunker.Records> {
      * Returns how many more bytes of the source must have arrived for {@link #next} not to wait.
      */
     long bytesForNext();
+
+    /** Waits, with nothing shared in hand, until {@link #next} need not. */
+    default void prepare(LongConsumer gather) {
+      gather.accept(bytesForNext());
+    }
   }
 
   private final LongPredicate haveArrived;
@@ -45,7 +50,7 @@ public final class FieldChunker extends Chunker<FieldChunker.Records> {
 
   @Override
   public void prepare(LongConsumer gather) throws IOException {
-    gather.accept(source().bytesForNext());
+    source().prepare(gather);
   }
 
   @Override

@@ -26,6 +26,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -34,11 +35,14 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.GZIPOutputStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -59,6 +63,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an upload makes a process hold is charged before it is allocated, or else refused. */
 class HeapLimitsTest extends SiteTest {
+  private static final byte[] END = "\r\n\r\n".getBytes(UTF_8);
+
   record Post(String url, List<Long> tags) {}
 
   /** Ends a line with one encoded field, the first, which is the text "a". */
@@ -127,6 +133,47 @@ class HeapLimitsTest extends SiteTest {
     assertThat(linesOf(file).lines()).hasSize(2500);
     assertThatThrownBy(() -> reader(parquet(rows.formatted(9000))))
         .hasMessageContaining("the pages of a Parquet file");
+  }
+
+  @Test
+  void anErrorsBodyIsNotUnpackedBeyondTheSizeOfAChallenge() throws IOException {
+    var response = new ByteArrayOutputStream();
+    response.write("HTTP/1.1 403 X\r\nContent-Encoding: gzip\r\n\r\n".getBytes(UTF_8));
+    try (var packed = new GZIPOutputStream(response)) {
+      packed.write(new byte[30 << 20]);
+    }
+
+    try (WarcPages pages = pagesOf(header(response.size()), response.toByteArray(), END)) {
+      assertThat(pages.next(() -> {})).hasSize(2);
+    }
+  }
+
+  @Test
+  void aRecordThatIsTooLargeToBeReadIsNotGatheredEither() throws IOException {
+    byte[] video =
+        Arrays.copyOf(
+            "HTTP/1.1 200 OK\r\nContent-Type: video/mp4\r\n\r\n".getBytes(UTF_8), 70 << 20);
+    byte[] header = header(video.length);
+
+    try (WarcPages pages = pagesOf(header, video, END, header, video, END)) {
+      pages.prepare(bytes -> assertThat(bytes).isLessThan(2 << 20));
+
+      assertThat(pages.next(() -> {})).hasSize(2);
+      assertThat(pages.next(() -> {})).hasSize(2);
+      assertThat(pages.next(() -> {})).isNull();
+    }
+  }
+
+  private static byte[] header(int size) {
+    return "WARC/1.0\r\nWARC-Type: response\r\nWARC-Target-URI: http://a.com/\r\nContent-Length: %d\r\n\r\n"
+        .formatted(size)
+        .getBytes(UTF_8);
+  }
+
+  private WarcPages pagesOf(byte[]... pieces) {
+    var streams = Arrays.stream(pieces).map(ByteArrayInputStream::new).toList();
+    InputStream archive = new SequenceInputStream(Collections.enumeration(streams));
+    return new WarcPages(archive, "deleted", FetchFields.PAGES, skipped -> {}, buffers.limits());
   }
 
   @Test

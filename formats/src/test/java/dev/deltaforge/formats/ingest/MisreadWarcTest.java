@@ -123,6 +123,9 @@ class MisreadWarcTest extends SiteTest {
     "http://xn--bcher-kva.test/, http://BÜCHER.test, true",
     "http://shop.test/caf%C3%A9, /cafe, false",
     "http://shop.test/a%2Fb, /a/b, false",
+    "http://shop.test/it's, /it%27s, false",
+    "http://shop.test/?a[]=1, ?a%5b%5d=1, false",
+    "http://shop.test/?it%27s, ?it's, true",
     "http://shop.test/a//b, /a/b, false",
     "http://shop.test/a, /A, false"
   })
