@@ -33,8 +33,10 @@ public record Document(
       Pattern.compile(
           "(max-snippet|max-image-preview|max-video-preview|unavailable_after)\\s*:\\s*[^\\s,;]*");
 
-  /** Any other word before a colon names the robot that the rest is meant for. */
-  private static final Pattern WORD = Pattern.compile("([a-z*][^\\s,;:]*+)(\\s*+:)?");
+  /**
+   * Any other word before a colon names the robot that the rest is meant for, but not GMT+01:00.
+   */
+  private static final Pattern WORD = Pattern.compile("([a-z*][^\\s,;:]*+)(\\s*+:(?!\\d))?");
 
   /**
    * Parses the page at {@code url}, which must have a normal form.

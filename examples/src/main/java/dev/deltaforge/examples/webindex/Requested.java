@@ -16,6 +16,9 @@ public final class Requested {
   private static final Pattern TO_ESCAPE =
       Pattern.compile("%\\p{XDigit}{2}|[^\\p{Alnum}._~!$&'()*+,;=:@/?-]");
 
+  /** Java's older rules would replace or drop these letters, and so name another domain. */
+  private static final Pattern MISREAD = Pattern.compile("[\\u00DF\\u03C2\\u200C\\u200D]");
+
   private static final HexFormat ESCAPES = HexFormat.of().withPrefix("%").withUpperCase();
 
   private Requested() {}
@@ -36,7 +39,7 @@ public final class Requested {
   }
 
   private static String asciiHost(String hostAndPort) {
-    if (hostAndPort.chars().allMatch(c -> c < 0x80)) {
+    if (hostAndPort.chars().allMatch(c -> c < 0x80) || MISREAD.matcher(hostAndPort).find()) {
       return hostAndPort;
     }
     String host = hostAndPort.replaceFirst(":[0-9]+$", "");

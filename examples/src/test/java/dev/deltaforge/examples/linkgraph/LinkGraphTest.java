@@ -81,12 +81,21 @@ class LinkGraphTest {
           *: noindex                                            | true
           unavailable_after: 25 Jun 2010 15:00:00 PST, noindex  | true
           unavailable_after: 2020-09-21T10:00:00+01:00, noindex | true
+          unavailable_after: 1 May 2030 9:00 GMT+01:00, noindex | true
           noindex, otherbot: all                                | true
           max-image-preview: none                               | false
           otherbot: nofollow, noindex                           | false
           """)
   void eachRuleForRobotsIsReadByItself(String rules, boolean noindex) {
     assertThat(Document.parse(HOME, Utf8.of(""), List.of(rules)).noindex()).isEqualTo(noindex);
+  }
+
+  @Test
+  void aSharpSNamesNoOtherDomain() {
+    try (JobDriver job = indexed(page(HOME, "<a href='http://straße.test/'>street</a>"))) {
+      assertThat(job.rows("links", Link.class))
+          .containsExactly(new Link("http://straße.test/", HOME, "street"));
+    }
   }
 
   @Test
