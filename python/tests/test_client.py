@@ -100,6 +100,13 @@ class ClientTest(unittest.TestCase):
         file.write_text("id,text\na,whole")
         self.assertEqual(client.submit(file)["input_version"], 1)
 
+    def test_a_files_path_may_leave_a_symbolic_link(self) -> None:
+        (self.folder / "releases/1").mkdir(parents=True)
+        (self.folder / "current").symlink_to("releases/1")
+        (self.folder / "releases/a.csv").write_text("id,text\na,word")
+
+        self.assertEqual(self.connect("off").submit(self.folder / "current/../a.csv")["input_version"], 1)
+
     def test_a_batch_may_have_more_files_than_can_be_open(self) -> None:
         client = self.connect("off")
         files = [self.folder / f"{n}.csv" for n in range(80)]

@@ -45,7 +45,8 @@ class UnchangingFile(io.RawIOBase):
     a part for the whole. It is open only during a read, since a batch may have any number of files."""
 
     def __init__(self, file: io.FileIO, path: str) -> None:
-        self._path = os.path.abspath(path)
+        # Unlike abspath, this keeps a ".." that follows a symbolic link.
+        self._path = Path(path).absolute()
         self._first = _state_of(file)
         self._position = 0
         if _has_writer(file, path):
