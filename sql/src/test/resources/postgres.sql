@@ -47,3 +47,7 @@ SELECT interval, day, interval AS seconds FROM (SELECT qty AS interval, due AS d
 SELECT city FROM orders GROUP BY city ORDER BY SUM(qty) FILTER (WHERE id IN (1, 2, 3)) + 1, 1 LIMIT 3
 SELECT RANK() OVER (PARTITION BY qty IN (1, 2) ORDER BY COUNT(*)) FROM orders GROUP BY qty IN (1, 2), city
 SELECT qty / 2 AS qty, COUNT(*) FROM orders GROUP BY 1 HAVING qty / 2 > 0
+SELECT id, FLOOR(EXTRACT(EPOCH FROM ts) / 3600) % 24, MOD(amount / 3, 0.1), ROUND(cents / 100.0) % 2, amount % 0.7 FROM orders
+SELECT city, SUM(cents) / 60 % 60, SUM(cents) % 60, AVG(qty) % 2 FROM orders GROUP BY city
+SELECT id, (SUM(id + 1799107200123456789) / COUNT(*))::BIGINT % 1000, (SUM(id + 1799107200123456789) / 1)::DECIMAL(25, 2)::TEXT FROM orders GROUP BY id
+SELECT id, (FLOOR(id) / 2)::INT, (-id / 2.0)::INT, (id / 8.0)::DECIMAL(9, 2) FROM orders

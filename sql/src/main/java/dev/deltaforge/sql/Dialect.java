@@ -67,6 +67,18 @@ final class Dialect {
       SqlBasicFunction.create("QUOTIENT", ReturnTypes.DOUBLE_NULLABLE, OperandTypes.NUMERIC_NUMERIC)
           .withOperandTypeInference(InferTypes.FIRST_KNOWN);
 
+  /** The remainder of what is a NUMERIC in PostgreSQL, and may be a DOUBLE here. */
+  static final SqlOperator REMAINDER =
+      SqlBasicFunction.create(
+              "REMAINDER",
+              call ->
+                  (call.collectOperandTypes().stream().anyMatch(SqlTypeUtil::isApproximateNumeric)
+                          ? ReturnTypes.DOUBLE_NULLABLE
+                          : ReturnTypes.NULLABLE_MOD)
+                      .inferReturnType(call),
+              OperandTypes.NUMERIC_NUMERIC)
+          .withOperandTypeInference(InferTypes.FIRST_KNOWN);
+
   /** Rounds the halves of a mean or quotient away from zero, before a cast to an integer. */
   static final SqlOperator NEAREST =
       SqlBasicFunction.create("NEAREST", ReturnTypes.ARG0, OperandTypes.ANY);
@@ -76,6 +88,7 @@ final class Dialect {
           SqlOperatorTables.of(
               EPOCH,
               QUOTIENT,
+              REMAINDER,
               NEAREST,
               SqlBasicFunction.create(
                   "DATE_TRUNC",

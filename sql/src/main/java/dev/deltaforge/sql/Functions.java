@@ -37,6 +37,7 @@ final class Functions {
       QUOTIENT DOUBLE DOUBLE: DOUBLE $0 / Numbers.divisor($1)
       MOD BIGINT BIGINT: BIGINT $0 % Numbers.divisor($1)
       MOD DECIMAL DECIMAL: DECIMAL $0.remainder(Numbers.divisor($1))
+      MOD DOUBLE DOUBLE: DOUBLE Numbers.remainder($0, $1)
       ABS BIGINT: BIGINT Math.absExact($0)
       ABS DECIMAL: DECIMAL $0.abs()
       ABS DOUBLE: DOUBLE Math.abs($0)

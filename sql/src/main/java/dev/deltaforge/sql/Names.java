@@ -169,6 +169,8 @@ record Names(Binder binder, Names outer, Binder.From from, List<Column> aliases,
       }
     } else if (operator.getKind() == SqlKind.DIVIDE && !width.isWhole()) {
       operator = Dialect.QUOTIENT;
+    } else if (function.matches("%|MOD") && width == Width.NUMERIC) {
+      operator = Dialect.REMAINDER;
     }
     return new Value(operator.createCall(call.getFunctionQuantifier(), at, operands), width, name);
   }

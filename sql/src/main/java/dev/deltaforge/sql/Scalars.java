@@ -95,7 +95,9 @@ final class Scalars {
         checkUnit(first);
         yield function(name, operands);
       }
-      case "NEAREST" -> type == Type.DOUBLE ? function("ROUND", operands) : first;
+      case "NEAREST" ->
+          type == Type.DOUBLE && !isQuotient(first) ? function("ROUND", operands) : first;
+      case "REMAINDER" -> function("MOD", operands);
       case "/" -> function(type == Type.BIGINT ? name : "QUOTIENT", operands);
       case "+", "-" -> {
         checkWholeDays(call);
@@ -112,9 +114,17 @@ final class Scalars {
   }
 
   /** Only a cast that the user wrote may lose anything, or fail on a row. */
-  private static Expr cast(Expr value, RexCall call) {
+  private static Expr cast(Expr given, RexCall call) {
     Type type = Type.of(call.getType());
     boolean isWritten = call.getOperator().equals(Dialect.WRITTEN_CAST);
+    boolean keepsDigits =
+        (isWritten && type == Type.DECIMAL)
+            || (call.getOperands().get(0) instanceof RexCall inner
+                && inner.getOperator().equals(Dialect.NEAREST));
+    Expr value =
+        keepsDigits && isQuotient(given)
+            ? new Expr.Call(Type.DECIMAL, "Numbers.quotient($0, $1)", given.operands())
+            : given;
     boolean parses =
         SqlTypeUtil.isCharacter(call.getOperands().get(0).getType()) && !(value instanceof Literal);
     if (value.type() == Type.DECIMAL && type == Type.VARCHAR) {
@@ -127,6 +137,13 @@ final class Scalars {
       throw Refusal.of("A %s in the place of a %s, without a CAST,".formatted(value.type(), type));
     }
     return value;
+  }
+
+  /** Returns whether this divides exact numbers, and only then becomes a double. */
+  private static boolean isQuotient(Expr value) {
+    return value instanceof Expr.Call call
+        && call.type() == Type.DOUBLE
+        && call.template().startsWith("Numbers.divide(");
   }
 
   /** Returns a decimal with the places that its type says, if that is known. */

@@ -314,6 +314,21 @@ class SqlJobTest {
     assertThatCode(() -> store.run(Mode.AUTO)).doesNotThrowAnyException();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a guard covers only what a subquery computes from the nearest outer query",
+      withExceptions = AssertionError.class)
+  void aCaseGuardsASubqueryInAnOuterJoinsCondition() throws IOException {
+    store.deploy(
+        Comparison.TABLES
+            + "CREATE MATERIALIZED VIEW v AS SELECT t.id, s.b FROM t LEFT JOIN s ON s.id = t.id AND"
+            + " CASE WHEN a <> 0 THEN (SELECT MAX(x.b) FROM s x WHERE x.b = 9 / a) END > 0");
+    store.submit("t", "{\"id\":1,\"a\":0}");
+    store.submit("s", "{\"id\":1,\"b\":9}");
+
+    assertThatCode(() -> store.run(Mode.AUTO)).doesNotThrowAnyException();
+  }
+
   private List<String> rebuiltBy(Deployer candidate) {
     return store.preview(candidate).modules().stream()
         .filter(it -> it.action().equals("rebuild"))

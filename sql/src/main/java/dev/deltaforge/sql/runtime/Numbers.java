@@ -30,7 +30,20 @@ public final class Numbers {
 
   /** Rounds only once, so that 0.3 / 0.1 is 3. */
   public static double divide(BigDecimal a, BigDecimal b) {
-    return a.divide(divisor(b), MathContext.DECIMAL128).doubleValue();
+    return quotient(a, b).doubleValue();
+  }
+
+  public static BigDecimal quotient(BigDecimal a, BigDecimal b) {
+    return a.divide(divisor(b), MathContext.DECIMAL128);
+  }
+
+  /** Takes both as they are shown, so that 0.3 % 0.1 is 0. */
+  public static double remainder(double a, double b) {
+    return shown(a).remainder(shown(divisor(b))).doubleValue();
+  }
+
+  private static BigDecimal shown(double number) {
+    return number == Math.rint(number) ? exact(number) : toDecimal(number);
   }
 
   public static double mean(BigDecimal sum, long count) {
