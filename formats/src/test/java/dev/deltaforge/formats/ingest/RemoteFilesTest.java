@@ -74,6 +74,7 @@ public class RemoteFilesTest extends SiteTest {
                     local.list((String) arguments[0]).stream()
                         .filter(name -> !isStale.get() || !name.equals("newest"))
                         .toList();
+                case "withoutFilePrefix" -> proxy;
                 default -> method.invoke(local, arguments);
               };
             } catch (InvocationTargetException e) {
