@@ -25,7 +25,12 @@ These options were reasoned about, and not built.
 
 ## What it costs
 
-Each event costs two hashes and a lookup, and each key that was ever seen keeps a mark of about 70 bytes before compression. A mark has only hashes, and quotes no row.
+Each event costs two hashes and a lookup, and each key that was ever seen keeps a mark, which has only hashes and quotes no row. One `source sync` of 300,000 tiny events, run once on an overloaded machine with a heap of 512 MB, took this much CPU:
+
+| events | without marks | with marks | files of marks so far, before clean-up |
+| --- | --- | --- | --- |
+| inserts | 12.1 s | 14.4 s | 48 MB |
+| then an update of each row | 11.9 s | 17.8 s | 133 MB |
 
 ## What it does not see
 

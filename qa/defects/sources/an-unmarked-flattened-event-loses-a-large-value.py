@@ -8,6 +8,7 @@ from kafka_values_lib import DEBEZIUM
 from sources_lib import Debezium, copier, published, sync
 
 FLAT = [
+    "event.converting.failure.handling.mode=warn",  # Under `fail` the connector itself would stop.
     "key.converter.schemas.enable=false",
     "value.converter.schemas.enable=false",
     "transforms=flat,route",

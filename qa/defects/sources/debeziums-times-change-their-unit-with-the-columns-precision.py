@@ -11,4 +11,6 @@ LATER, RIGHT = event(2, MICROS, 90_000_000), {1: 90_000_000, 2: 90_000_000}
 consume(kafka, job, [event(1, MICROS, 90_000_000), LATER], *DEBEZIUM) == RIGHT or broken("the control failed")
 mixed = [event(1, MILLIS, 90_000), LATER]
 unasked, declared = consume(kafka, job, mixed, *DEBEZIUM), consume(kafka, job, mixed, *DEBEZIUM, "time.unit=micros")
+if "altered=0:1" in declared:
+    declared = consume(kafka, job, mixed, *DEBEZIUM, "time.unit=micros", "altered=0:1")
 verdict((unasked != RIGHT and "time.unit" not in unasked) or declared != RIGHT, f"{unasked}, and then {declared}")
