@@ -17,6 +17,19 @@ Under `--every now` the default hour keeps thousands of versions, and [none of t
 
 The budget starts at 128 KB, and doubles with each range up to a thousandth of the heap. A scan seeks in each delta once for each range, so one that is far larger than the budget is slower than a merge was. Ranges run on across partitions, since a small run writes one segment for many.
 
+## Measurements
+
+One run, on three cores of a busy machine: a local server with 800 MB of heap, four tables of 3,000 rows, and 13,501 versions of one changed record each, which took 449 MiB. The aim was 15,000, but the time ran out. Neither HDFS nor S3 was measured.
+
+| | seconds |
+| --- | --- |
+| `log` of a key that never changed, which also indexed version 1 | 9.1 |
+| then a lookup in version 1 | 0.12 to 0.20 |
+| 64 such lookups at once | 3.6 |
+| the changes from version 1 to the newest | 0.9 |
+| `backup` | 87 |
+| the wait of a batch after `run --mode full` | 4.1 |
+
 ## What is left
 
 - The first read of an old version's table decodes the entry of each later version, and keeps a list of their segments, which its readers share. Each lookup then opens each delta of its partition.
