@@ -10,10 +10,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableScan;
@@ -28,6 +32,9 @@ final class SourceTable implements LakeTable {
   private final TableFolder folder;
   private final SourceFiles files;
 
+  /** By a cherry-pick's sequence number, the lesser one of the commit whose files it adds again. */
+  private final Map<Long, Long> pickedFrom = new HashMap<>();
+
   SourceTable(TableMetadata metadata, TableFolder folder) {
     require(
         metadata.uuid() != null,
@@ -38,6 +45,13 @@ final class SourceTable implements LakeTable {
     this.metadata = metadata;
     this.folder = folder;
     files = new SourceFiles(metadata);
+    for (Snapshot pick : metadata.snapshots()) {
+      Optional.ofNullable(pick.summary())
+          .map(it -> it.get(SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP))
+          .map(id -> metadata.snapshot(Long.parseLong(id)))
+          .filter(it -> it.sequenceNumber() < pick.sequenceNumber())
+          .ifPresent(it -> pickedFrom.put(pick.sequenceNumber(), it.sequenceNumber()));
+    }
   }
 
   /** A writer may change the location through a catalog, and so reach other files. */
@@ -101,7 +115,11 @@ final class SourceTable implements LakeTable {
     @Override
     public List<?> identity() {
       var file = task.file();
-      return Arrays.asList(file.fileSizeInBytes(), file.recordCount(), file.dataSequenceNumber());
+      Long sequence = file.dataSequenceNumber();
+      while (pickedFrom.containsKey(sequence)) {
+        sequence = pickedFrom.get(sequence);
+      }
+      return Arrays.asList(file.fileSizeInBytes(), file.recordCount(), sequence);
     }
 
     /** One Puffin file may hold many deletion vectors. */

@@ -144,6 +144,20 @@ class IcebergSourceIT extends LakeSourceContract {
   }
 
   @Test
+  void aCherryPickedFileIsTheSameFile() throws IOException {
+    notes("(1, 'a')");
+    sql("INSERT INTO $t VALUES (2, 'wrong')");
+    sql("INSERT INTO $t VALUES (3, 'c')");
+    compare("*");
+    var ids = sql("SELECT snapshot_id id FROM $t.snapshots ORDER BY committed_at");
+    sql("CALL folder.system.rollback_to_snapshot('$t', %s)".formatted(ids.get(0).get("id")));
+    sql("CALL folder.system.cherrypick_snapshot('$t', %s)".formatted(ids.get(2).get("id")));
+
+    assertThat(synced(Resume.NONE)).hasSize(2);
+    compare("*");
+  }
+
+  @Test
   void theFileOfAnUnfinishedCommitIsNoCatalogs() throws IOException {
     notes("(1, 'a')");
     Path metadata = home.resolve("lake/db/" + name + "/metadata");
