@@ -5,6 +5,8 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Failure;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
 import dev.deltaforge.store.Store;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -27,6 +29,37 @@ public record DeploymentCatchUp(Store old, Store restored) {
                                     ? "the cutover of "
                                     : "the failure of ")
                                 + nameOf(it)));
+  }
+
+  /** Says how to give the restored store the old one's live job, and then one that waits. */
+  public List<String> steps() {
+    List<String> steps = new ArrayList<>();
+    if (missing().isEmpty()) {
+      return steps;
+    }
+    Deployment newest = settledIn(old, Deployment.of(old).orElseThrow());
+    Optional<Deployment> own = Deployment.of(restored).map(it -> settledIn(restored, it));
+    Optional<Deployment> ownLive = own.flatMap(DeploymentCatchUp::liveAmong);
+    Optional<Deployment> live =
+        liveAmong(newest).filter(it -> ownLive.filter(copy -> isCopy(copy, it)).isEmpty());
+    // Until the cutover a line must suit the backup's job too, which may need a dropped field.
+    live.ifPresent(
+        it -> steps.add("Repeat %s with --wait, so that it is live.".formatted(nameOf(it))));
+    if (newest.rollout().phase() == Phase.BUILDING) {
+      steps.add(
+          "Repeat %s%s."
+              .formatted(nameOf(newest), newest.rollout().onHold() ? " with --hold" : ""));
+    } else if (live.isEmpty()) {
+      own.filter(it -> it.rollout().phase() == Phase.BUILDING)
+          .ifPresent(it -> steps.add("Cancel %s, which never went live.".formatted(nameOf(it))));
+    }
+    return steps;
+  }
+
+  private static Optional<Deployment> liveAmong(Deployment newest) {
+    return newest.andEarlier().stream()
+        .filter(it -> it.rollout().phase() == Phase.LIVE)
+        .findFirst();
   }
 
   /** Describes what an operator has last asked of the old store alone. */

@@ -28,6 +28,10 @@ public final class Divergence {
 
   static void findLackingChanges(Store old, Store restored, Consumer<String> lacking) {
     new DeploymentCatchUp(old, restored).missing().ifPresent(lacking);
+    findLackingConnectors(old, restored, lacking);
+  }
+
+  static void findLackingConnectors(Store old, Store restored, Consumer<String> lacking) {
     if (!restored.succession().succeeds(old)) {
       var theirs = old.consumers().registry().specs();
       var own = restored.consumers().registry().specs();

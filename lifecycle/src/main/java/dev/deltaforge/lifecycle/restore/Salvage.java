@@ -11,6 +11,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Usage;
 import dev.deltaforge.formats.export.ReadableLines;
 import dev.deltaforge.formats.export.ReadableRecords;
+import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.protocol.json.Json;
@@ -60,7 +61,8 @@ public record Salvage(Store old, Store restored, Path folder) {
    * @param changes of job and connectors, which come first
    * @param unnamed how many batches before {@code batches} have lost even their ids
    * @param records of the old store's newest readable version, if the restored one is behind that
-   * @param steps all of the above as commands and tasks, in order. No run may come between them
+   * @param steps all of the above as commands and tasks, in order. No other run may come between
+   *     them
    */
   public record Report(
       List<String> changes,
@@ -133,7 +135,8 @@ public record Salvage(Store old, Store restored, Path folder) {
       receipts = Divergence.sentAmong(old.receiptsAfter(after));
     }
     ResendSteps steps = new ResendSteps(restored.storage().location());
-    changes.forEach(it -> steps.task("Repeat %s.".formatted(it)));
+    new DeploymentCatchUp(old, restored).steps().forEach(steps::task);
+    Divergence.findLackingConnectors(old, restored, it -> steps.task("Repeat %s.".formatted(it)));
     List<Records> records = new ArrayList<>();
     long covered =
         base().filter(base -> writeRecords(base.state, records, steps)).map(Base::upTo).orElse(0L);
@@ -164,6 +167,7 @@ public record Salvage(Store old, Store restored, Path folder) {
           it -> steps.operation(own, it.input(Optional.of(own.input())).keyShape()),
           () -> steps.batch(batch));
     }
+    new OvertakenSources(old, restored, records, batches.values()).settle(steps);
     var report = new Report(changes, unnamed, List.copyOf(batches.values()), records, steps.all());
     try (Storage storage = Storage.at(folder.toString())) {
       storage.putIfAbsent(REPORT, Json.WIRE.write(report));

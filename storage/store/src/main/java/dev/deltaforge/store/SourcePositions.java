@@ -47,7 +47,8 @@ public final class SourcePositions {
     return SourceMove.sharing(source, input, all());
   }
 
-  private Map<String, SourcePosition> all() {
+  /** Returns the confirmed positions, by source. */
+  public Map<String, SourcePosition> all() {
     return batches.head().positions();
   }
 }

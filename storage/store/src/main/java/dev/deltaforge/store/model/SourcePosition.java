@@ -31,4 +31,9 @@ public record SourcePosition(
   public SourcePosition pausedAt(SourcePoint reflected) {
     return new SourcePosition(batch, at, prefix, input, point, marks, reflected, lost);
   }
+
+  /** Returns this position, from which only a reload goes on. */
+  public SourcePosition lostFor(String reason) {
+    return new SourcePosition(batch, at, prefix, input, point, marks, paused, reason);
+  }
 }

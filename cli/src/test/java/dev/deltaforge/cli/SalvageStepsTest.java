@@ -1,0 +1,192 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A salvage of a store whose sources and deployments have moved on since its backup. */
+class SalvageStepsTest extends SourceCase {
+  private Path backup;
+  private Path restored;
+
+  @BeforeEach
+  void nameTheCopies() {
+    backup = folder.resolve("backup");
+    restored = folder.resolve("restored");
+  }
+
+  @Test
+  void aTablesSourceAsksForAReload() throws IOException {
+    Path upstream = followATable();
+    publish(upstream, "a=2");
+    synced(store);
+    publish(upstream, "a=1");
+
+    assertThat(salvage(task -> {})).anyMatch(it -> it.contains("--reload"));
+
+    sync(restored).failed(2, "a salvage", "--reload");
+    assertThat(synced(restored, "--reload", OVERWRITE)).isEqualTo("a=1");
+  }
+
+  @Test
+  void aTablesSourceThatHasNotMovedReadsOn() throws IOException {
+    Path upstream = followATable();
+    publish(store, "z=1");
+    publish(upstream, "a=2");
+
+    salvage(task -> {});
+
+    assertThat(synced(restored)).isEqualTo("a=2 z=1");
+  }
+
+  @Test
+  void theBatchesThatAFoldersSourceWillUndoAreNamed() throws IOException {
+    correctAFile();
+
+    assertThat(salvage(task -> {})).anyMatch(it -> it.contains("from 'correction' on"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the source takes its files since the backup again, over later batches",
+      withExceptions = AssertionError.class)
+  void aFoldersSourceUndoesNoLaterBatch() throws IOException {
+    correctAFile();
+
+    salvage(task -> {});
+
+    assertThat(synced(restored)).isEqualTo("a=1 b=5");
+  }
+
+  @Test
+  void theLiveJobComesFirstAndACancelledOneNever() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    Path live = jar("live", "int size, Optional<String> shade");
+    json("deploy", store, "--jar", live, "--wait");
+    publish(store, "b=2");
+    json("deploy", store, "--jar", jar("cancelled", Shop.COLOURED), "--hold", "--wait");
+    json("cancel", store, "--deployment");
+
+    assertThat(deploymentsAmong(salvage(task -> {})))
+        .singleElement()
+        .asString()
+        .contains("deployment 2", "--wait");
+  }
+
+  @Test
+  void aPreviewStaysOne() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    json("deploy", store, "--jar", jar("preview", Shop.COLOURED), "--hold", "--wait");
+
+    assertThat(deploymentsAmong(salvage(task -> {})))
+        .singleElement()
+        .asString()
+        .contains("deployment 2", "--hold");
+  }
+
+  @Test
+  void aDeploymentThatWasCancelledSinceTheBackupIsCancelledAgain() throws IOException {
+    take("1.jsonl", "a=1");
+    json("deploy", store, "--jar", jar("cancelled", Shop.COLOURED));
+    json("backup", store, backup);
+    json("cancel", store, "--deployment");
+
+    assertThat(deploymentsAmong(salvage(task -> {})))
+        .singleElement()
+        .asString()
+        .startsWith("Cancel deployment 2");
+  }
+
+  @Test
+  void recordsWithoutADroppedFieldAreAccepted() throws IOException {
+    store = folder.resolve("wide");
+    Path wide = jar("wide", "int size, String colour");
+    json("init", store, "--pipeline=com.example.Sizes", "--jar", wide, "--partitions=2");
+    json("backup", store, backup);
+    Path narrow = jar("narrow", Shop.PLAIN);
+    json("run", store);
+    json("deploy", store, "--jar", narrow, "--wait");
+    publish(store, "b=2");
+
+    salvage(
+        task -> {
+          if (task.contains("deployment")) {
+            json("deploy", restored, "--jar", narrow, "--wait=" + task.contains("--wait"));
+          }
+        });
+
+    assertThat(published(restored)).isEqualTo("b=2");
+  }
+
+  private static List<String> deploymentsAmong(List<String> tasks) {
+    return tasks.stream().filter(it -> it.contains("deployment")).toList();
+  }
+
+  private Path jar(String name, String fields) throws IOException {
+    Path jar = folder.resolve(name + ".jar");
+    Jars.sizes(jar, fields);
+    return jar;
+  }
+
+  private Path followATable() throws IOException {
+    Path upstream = init("upstream");
+    publish(upstream, "a=1");
+    json("source", "remove", store, "in");
+    json("source", "add", store, "in", "--from", "deltaforge:" + upstream + "#large");
+    synced(store);
+    json("backup", store, backup);
+    return upstream;
+  }
+
+  private void correctAFile() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    take("2.jsonl", "b=1");
+    json("submit", store, file("b=5"), "--id=correction");
+    json("run", store);
+  }
+
+  private void publish(Path target, String items) throws IOException {
+    json("submit", target, file(items));
+    json("run", target);
+  }
+
+  private Path file(String items) throws IOException {
+    return Files.write(Files.createTempFile(folder, "", ".jsonl"), lines(items));
+  }
+
+  /** Loses a pending batch, runs the salvage's commands, and returns its other steps. */
+  private List<String> salvage(Consumer<String> doTask) throws IOException {
+    json("submit", store, file("lost=1"));
+    for (Path upload : Folders.files(store.resolve("uploads"))) {
+      Files.delete(upload);
+    }
+    Path out = folder.resolve("out");
+    List<String> tasks = new ArrayList<>();
+    for (JsonNode step :
+        json("restore", backup, restored, "--catch-up-from", store, "--take-over", "--salvage", out)
+            .at("/resend/steps")) {
+      if (step.has("task")) {
+        tasks.add(step.get("task").asText());
+        doTask.accept(step.get("task").asText());
+      } else {
+        List<String> words = new ArrayList<>();
+        step.get("command").forEach(it -> words.add(it.asText()));
+        Cli.run(words.toArray()).succeeded();
+      }
+    }
+    return tasks;
+  }
+}
