@@ -23,12 +23,13 @@ The same note lets a repeat of a web archive be read as its first try was.
 | --- | --- |
 | Return to the live job's fields, as after a cutover | The previewed job could never be deployed, since a dropped field may not come back |
 | Hide the job's fields in its records | A job that goes live just as it is cancelled would find its input changed under its state |
-| **Mark its versions as abandoned** | Chosen. They bind no later job. One that can read them gets their fields, and any other reads them as the live job did |
+| **Mark its versions as abandoned** | Chosen. They bind no later job. A job gets each of their fields that it can read |
 
 So a field that producers send between a failure and the next deployment is not stored, as with no deployment.
 
 ## What is left
 
+- A job that undoes a drop before the next batch leaves the live job [no version of its own](bugs/a-preview-that-undoes-a-drop-ends-quarantines.md).
 - A waiting job's checks and types can refuse a line until it is cancelled.
 - If a quarantined key's last line was noise and a field is then dropped, a repeat of that line ends the quarantine. Its bytes are gone, so they cannot be compared.
 - A JSON line that repeats an archived page, with a member that only a waiting job declares, drops that page's validators. Its next revisit is listed for a new fetch.

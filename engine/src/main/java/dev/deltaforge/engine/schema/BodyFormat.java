@@ -154,11 +154,10 @@ public final class BodyFormat {
       }
       Shape from = schema.bodyOf(schema.version(version));
       Shape to = schema.bodyOf(wanted);
-      int readAs = schema.readAs(version, wanted);
-      if (readAs != version) {
-        Shape live = schema.bodyOf(schema.version(readAs));
-        return Converter.between(from, live, Converter.ExtraFields.DROP)
-            .andThen(Converter.between(live, to, Converter.ExtraFields.DROP));
+      Shape readable = schema.bodyOf(schema.readAs(version, wanted));
+      if (!readable.equals(to)) {
+        return Converter.between(from, readable, Converter.ExtraFields.DROP)
+            .andThen(Converter.between(readable, to, Converter.ExtraFields.DROP));
       }
       return from.equals(to) ? null : Converter.between(from, to, Converter.ExtraFields.DROP);
     }

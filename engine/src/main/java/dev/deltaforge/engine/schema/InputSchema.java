@@ -32,8 +32,8 @@ import java.util.stream.Stream;
  * @param readers for each version in which two jobs' fields differ only in letter case, the schemas
  *     of its jobs, oldest first. Each matches a line's names as it would alone
  * @param abandoned for each version that served a deployment which failed or was cancelled, the
- *     version of the job that stayed live. It binds no later job, which reads its records as that
- *     one did if it cannot read them whole
+ *     version of the job that stayed live. It binds no later job, which gets none of its added
+ *     fields that it cannot read
  */
 public record InputSchema(
     List<Shape.Struct> versions,
@@ -159,12 +159,12 @@ public record InputSchema(
         && !abandoned.get(version).equals(abandoned.get(other));
   }
 
-  /** Returns the version whose fields a job gets of a record in this one. */
-  int readAs(int version, Shape.Struct wanted) {
+  /** Returns those of a job's fields that it gets of a record in this version. */
+  Shape.Struct readAs(int version, Shape.Struct wanted) {
     return abandoned.containsKey(version)
-            && SchemaEvolution.problem(limitOf(version), wanted, "").isPresent()
-        ? abandoned.get(version)
-        : version;
+        ? (Shape.Struct)
+            SchemaEvolution.readableOf(limitOf(version), version(abandoned.get(version)), wanted)
+        : wanted;
   }
 
   private boolean bindsJobs(int version) {
@@ -301,9 +301,13 @@ public record InputSchema(
    */
   InputSchema abandoningAllBut(Shape.Struct live) {
     int own = versionOf(live);
-    if (own < 0
-        || !versions.get(own).equals(live)
-        || !SchemaEvolution.hasAllFields(current(), live)) {
+    if (own < 0 || !SchemaEvolution.hasAllFields(current(), live)) {
+      return this;
+    }
+    // A job that undid a drop has left the live one no version. It may have gone live just as it
+    // was cancelled, so it must be able to read the new one.
+    if (!versions.get(own).equals(live)
+        && SchemaEvolution.problem(live, currentLimit(), "").isPresent()) {
       return this;
     }
     Map<Integer, Integer> all = new TreeMap<>(abandoned);

@@ -24,6 +24,8 @@ final class SchemaEvolution {
           Shape.Scalar.FLOAT,
           List.of(Shape.Scalar.DOUBLE));
 
+  private static final Shape.Struct NO_FIELDS = new Shape.Struct(List.of());
+
   private SchemaEvolution() {}
 
   /** Says why some value of {@code kept} could not be read as {@code wanted}, if that is so. */
@@ -59,6 +61,41 @@ final class SchemaEvolution {
     return Optional.of(
         "the field '%s' has the type %s, but kept records may have it as %s. Keep that type, or add an Optional field with another name"
             .formatted(path, InputFormat.describe(to), InputFormat.describe(from)));
+  }
+
+  /**
+   * Returns {@code wanted} without each optional field, at any depth, that it could not read from
+   * {@code kept} and that {@code live} lacks.
+   */
+  static Shape readableOf(Shape kept, Shape live, Shape wanted) {
+    if (wanted instanceof Shape.Reversed now) {
+      return new Shape.Reversed(readableOf(kept, live, now.value()));
+    } else if (wanted instanceof Shape.Maybe now) {
+      return new Shape.Maybe(readableOf(kept, live, now.value()));
+    } else if (wanted instanceof Shape.Many now) {
+      return new Shape.Many(readableOf(kept, live, now.element()));
+    } else if (wanted instanceof Shape.MapOf now) {
+      return new Shape.MapOf(now.key(), readableOf(kept, live, now.value()));
+    }
+    if (!(contents(kept) instanceof Shape.Struct old && wanted instanceof Shape.Struct now)) {
+      return wanted;
+    }
+    Shape.Struct bound = contents(live) instanceof Shape.Struct struct ? struct : NO_FIELDS;
+    List<Shape.Field> fields = new ArrayList<>();
+    for (Shape.Field field : now.fields()) {
+      Optional<Shape> stored = find(old, field.name());
+      Optional<Shape> ofLive = find(bound, field.name());
+      Shape shape =
+          stored
+              .map(it -> readableOf(it, ofLive.orElse(NO_FIELDS), field.shape()))
+              .orElse(field.shape());
+      if (ofLive.isPresent()
+          || !shape.mayBeAbsent()
+          || stored.flatMap(it -> problem(it, shape, "")).isEmpty()) {
+        fields.add(new Shape.Field(field.name(), shape));
+      }
+    }
+    return new Shape.Struct(List.copyOf(fields));
   }
 
   /**

@@ -284,7 +284,7 @@ record BatchIngestion(
                   .forEach(BatchFiles::checkNoPartialExport));
     }
     upload.require(guard);
-    return guard.newest();
+    return guard.date();
   }
 
   /**

@@ -231,7 +231,8 @@ final class LosingLines {
                   """
                   A snapshot of '%s' has deleted the key %s, and this batch's line for it has a lesser order value than \
                   that snapshot's newest. So the line may be late, or of a new record. None of the batch was accepted.
-                  If the line is late, leave it out. If the record is new, give it null as its order value.""",
+                  If the line is late, leave it out. If the record is new, give it null as its order value. \
+                  If its type requires a value, send it in the next snapshot.""",
                   bytes);
             } else if (redacts && key.hasLost && !key.hasWon && key.order.hasRecord()) {
               throw refusal(

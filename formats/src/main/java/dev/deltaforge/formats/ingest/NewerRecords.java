@@ -22,6 +22,7 @@ import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.StorageClock;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
@@ -30,12 +31,14 @@ import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
@@ -125,9 +128,27 @@ final class NewerRecords {
     }
   }
 
-  /** Returns the value of the snapshot's newest line. Its values are all of one kind. */
-  Stamp newest() {
-    return newest.values().stream().findAny().orElse(Stamp.NONE);
+  /**
+   * Returns the value that dates the snapshot's deletes: that of its newest line. A time that is
+   * yet to come would make fresh lines of other keys lose, so it counts only if no line is older.
+   * The values are all of one kind.
+   */
+  Stamp date() {
+    Stamp date = newest.values().stream().findAny().orElse(Stamp.NONE);
+    if (!date.isTime() || !date.time().isAfter(Instant.now())) {
+      return date;
+    }
+    Instant now = Instant.now().plus(StorageClock.lagBehind(keys.store().storage()));
+    AtomicReference<Stamp> past = new AtomicReference<>(oldest.get(true));
+    keys.forEachLine(
+        snapshot,
+        (line, keyEnd) -> {
+          Stamp stamp = stampOf(line, keyEnd);
+          if (past.get().isOlderThan(stamp) && !stamp.time().isAfter(now)) {
+            past.set(stamp);
+          }
+        });
+    return past.get();
   }
 
   /** Returns whether these further lines surely leave the verdict as it is. */

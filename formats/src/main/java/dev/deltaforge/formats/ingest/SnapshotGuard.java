@@ -69,9 +69,9 @@ final class SnapshotGuard implements Precondition {
             : Optional.empty();
   }
 
-  /** Returns the value of the snapshot's newest line, unless it resets the order. */
-  Stamp newest() {
-    return newer.map(NewerRecords::newest).orElse(Stamp.NONE);
+  /** Returns the value that dates the snapshot's deletes, unless it resets the order. */
+  Stamp date() {
+    return newer.map(NewerRecords::date).orElse(Stamp.NONE);
   }
 
   static boolean checksOrder(Kind kind, ParsedFile snapshot) {

@@ -189,6 +189,82 @@ class LiveFieldsTest {
   }
 
   @Test
+  void aCancelledFieldOfAnotherTypeEmptiesNoOther() {
+    String row = "record In(String a%s) {} record Row(long id, List<In> in%s) {}";
+    String added = ", Optional<String> lang, Optional<%s> zip";
+    site.deployOrdered(row.formatted("", ""), "at");
+    site.submit("{'id':1,'in':[],'at':1}");
+    published();
+    site.deployOrdered(row.formatted(added.formatted("Long"), added.formatted("Long")), "at");
+    site.submit("{'id':1,'in':[{'a':'x','lang':'de','zip':4}],'lang':'en','zip':5,'at':2}");
+    cancel();
+
+    site.deployOrdered(row.formatted(added.formatted("String"), added.formatted("String")), "at");
+    site.build(() -> {});
+
+    assertThat(published())
+        .containsExactly("{'id':1,'in':[{'a':'x','lang':'de','zip':null}],'lang':'en','zip':null}");
+  }
+
+  @Test
+  void aQuarantineOutlastsACancelledUndoOfADrop() {
+    undoADrop(WIDER);
+    cancel();
+
+    site.submit(LINE.replace("'en'", "'de'"));
+
+    assertThat(published()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the undo of a drop leaves the live job no schema version of its own",
+      withExceptions = AssertionError.class)
+  void aQuarantineOutlastsAWaitingUndoOfADrop() {
+    undoADrop(WIDER);
+
+    site.submit(LINE.replace("'en'", "'de'"));
+
+    assertThat(published()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the undo of a drop leaves the live job no schema version of its own",
+      withExceptions = AssertionError.class)
+  void aQuarantineOutlastsACancelledUndoOfARequiredFieldsDrop() {
+    undoADrop(WIDER.replace("Optional<String>", "String"));
+    cancel();
+
+    site.submit(LINE.replace("'en'", "'de'"));
+
+    assertThat(published()).isEmpty();
+  }
+
+  private void undoADrop(String row) {
+    start(row);
+    quarantine();
+    published();
+    site.deployOrdered(PLAIN, "at");
+    site.build(() -> {});
+    site.deployOrdered(row, "at");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a record that declares its order field is printed with that field, even if empty",
+      withExceptions = AssertionError.class)
+  void aQuarantinedRecordIsPrintedWithItsOrderValueOnceAJobDeclaresThat() {
+    start(PLAIN);
+    quarantine();
+    published();
+    site.deployOrdered("record Row(BigDecimal id, String v, Optional<Long> at) {}", "at");
+
+    assertThat(new String(site.quarantines().record(Optional.empty(), List.of("1.5")), UTF_8))
+        .contains("\"at\":20");
+  }
+
+  @Test
   void anotherShapeOfAFunctionsRecordOrResultNeedsConsent() {
     String types =
         "record Row(String id, @dev.deltaforge.api.codec.Named(\"%s\") String one, @dev.deltaforge.api.codec.Named(\"%s\") String two) {} record Seen(String id, %s String text) {}";

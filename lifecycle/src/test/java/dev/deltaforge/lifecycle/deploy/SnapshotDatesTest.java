@@ -8,6 +8,8 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +50,30 @@ class SnapshotDatesTest {
     assertThat(published()).containsExactly("{'id':1}", "{'id':4}");
     site.submit(on(2, 5));
     assertThat(published()).contains("{'id':2}");
+  }
+
+  @Test
+  void aTimeThatIsYetToComeDatesNoDelete() {
+    start(on(1, 3), on(2, 3), on(3, 3), on(4, 3), on(5, 3));
+    Instant ahead = Instant.now().plus(Duration.ofHours(8));
+    dump(on(1, 3), "{'id':2,'at':'" + ahead + "'}", on(3, 5));
+
+    site.submit(on(4, 4), on(5, 6));
+
+    assertThat(published()).containsExactly("{'id':1}", "{'id':2}", "{'id':3}", "{'id':5}");
+  }
+
+  @Test
+  void aRecordThatRequiresItsCounterHasAWayOutOfDoubt() {
+    site.deployOrdered("record Row(long id, long at) {}", "at");
+    site.submit("{'id':1,'at':50}", "{'id':2,'at':5}");
+    dump("{'id':1,'at':50}");
+
+    assertThatThrownBy(() -> site.submit("{'id':2,'at':6}")).hasMessageContaining("next snapshot");
+    dump("{'id':1,'at':50}", "{'id':2,'at':6}");
+    site.submit("{'id':2,'at':7}");
+
+    assertThat(published()).contains("{'id':2,'at':7}");
   }
 
   @Test
