@@ -40,7 +40,8 @@ These decisions explain today's design.
 
 - [A guard in the JDK refuses what a job has not declared](guard.md).
 - [State is kept by module, by what each one loaded](modules.md). Replaces [reuse](reuse.md) and [reuse with libraries](reuse-with-libraries.md).
-- [SQL is compiled to a job of modules](sql.md).
+- [SQL is compiled to a job of modules](sql.md), by [a parser of our own](sql-parser.md).
+- [Only the live job judges a record](live-fields.md).
 - [A costly map's answers count as input](costly-maps.md).
 - [Jobs run in a process that can be ended](one-worker.md). Replaces [hostile records](hostile-records.md) and [resident workers](resident-workers.md).
 
@@ -49,7 +50,9 @@ These decisions explain today's design.
 - [Use only Spark's public API, and put the rest in a plug-in](stock-spark.md).
 - [Small runs go to pairs of workers](worker-pairs.md). Replaces [the standby](standby.md) and [homes](spark-homes-and-cache.md).
 - [Elect the leader through the store](store-election.md). Replaces [ZooKeeper's election](server.md).
+- [When the pairs cannot finish a run, Spark takes it](handover.md).
 - [No zone holds all replicas of anything](zones.md).
+- [Where the time goes on 500 machines](where-the-time-goes.md).
 
 ## The rest
 

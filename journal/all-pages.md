@@ -16,6 +16,15 @@
 - [Doubtful CSV](doubtful-csv.md)
 - [Rows that are exactly what the job made](exact-rows.md)
 - [Format 7](format-7.md)
+- [A parser of our own for SQL](sql-parser.md)
+- [A snapshot dates its deletes](snapshot-dates.md)
+- [What a salvage writes](salvage.md)
+- [Thousands of kept versions](many-versions.md)
+- [Only the live job judges](live-fields.md)
+- [Only a partition's current leader says what it holds](kafka-leaders.md)
+- [When the pairs cannot finish a run, Spark takes it](handover.md)
+- [Format 9](format-9.md)
+- [Debezium's old rows must follow from its earlier events](debezium-old-rows.md)
 - [Iceberg's commits in a bucket](iceberg-commits-in-buckets.md) †
 - [A Kafka source takes only what it can show](kafka-evidence.md) †
 - [A topic's keys prove that no tombstone was missed](kafka-tombstones.md) †
@@ -142,6 +151,7 @@
 - [Noisy pages and a lost zone on 30 machines](noisy-on-thirty.md)
 - [Resident workers on 250 machines](resident-on-250.md)
 - [Resident workers on 500 machines](resident-on-500.md)
+- [Where the time goes on 500 machines](where-the-time-goes.md)
 
 ## Speed
 

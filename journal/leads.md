@@ -12,18 +12,35 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: the runbook's way to an older version's quarantined records fails if the backup's newer job cannot process that version. No test shows that an explicit `--keep` overrides the hold on a restored store, though it does.
 - Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
 - Read: only a later list deletes the lists in `refetch/`. A day's lists share a folder, which HDFS limits to a million names.
-- Seen: once a batch is accepted for a job that is then cancelled, its field types can refuse batches until the live job is deployed again.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
 - Read: a target that is restored to before a takeover pauses its sink.
-- Read: a captured `HttpClient`'s TLS settings and timeout are not hashed.
 - Seen: an Iceberg tag from before a widening under 0.3.0 gives no rows when it is filtered on that column.
-- Read: Iceberg's `grace` trusts one clock, and under a slow clock `FutureTimes` may backdate its log of snapshots.
-- Read: if a process's first commit refills a lost entry of an older epoch, perhaps only `verify` notices.
+- Read: Iceberg's `grace` trusts one clock.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
-- Read: a cleaner that comes before the guard's first walk of a scratch folder is missed. The record budget does not stop a constructor that loops only when it is read back.
+- Read: the record budget does not stop a constructor that loops only when it is read back.
 - Read: a revoked restore can leave a stale `.next-logs`.
 - Seen: after a loss of power, clean-up kept old versions for six minutes. A dead process's lease would explain it.
-- Seen (`RandomDeploymentsTest`, seed 135): a snapshot whose line is older than its key's is refused although the live job sees an equal record, if a waiting job's fields gave the two other fingerprints. `--reset-order` gets past it. To compare bodies would need random reads of the upload. That test now tolerates this one refusal.
+
+## From the trials of 0.4.0 and of its fixes
+
+Suspected losses and wrong answers come first.
+
+- Read: a lake file that is overwritten by an equally large one, before the source has read its drop, has the wrong keys deleted.
+- Read: a host in punycode that redirects to its own spelling with `ß` counts as moved, and loses its page.
+- Read: a SQL job of 0.4.0 with a narrowed `DECIMAL` is not stopped, since only views are compared.
+- Read: a library that loads a job's class by a computed name, and only during uploads, escapes the check for `--reread`.
+- Read: after a catalog's stale answer, the Iceberg sink may delete a committed step's files. An outside commit just after a step's decision costs that table its tag.
+- Read: a takeover that lacks no batch may serve an older version than the old store's readers have seen. A rehearsal that follows step 3 of restoring under the launcher fences the old store for good.
+- Read: a snapshot that switches order values from times to numbers needs no `--reset-order`.
+- Read: after a salvage, a Kafka source may take its messages again over later batches, as a folder source does.
+- Read: a clock that goes back by less than the time since the last version, or is put right in several steps, can expire versions or end pins early.
+- Read: only a pause of 2 s keeps a deposed leader that hands a run to Spark from ending its successor's application.
+- Read: an approved hold with a poison record waits behind a later hold. After ten deployments, a dropped input cannot be exported.
+- Read: refusals and pending bytes have no budget, and the list of an old table's segments grows with the kept versions.
+- Read: a snapshot of more keys than a sixteenth of the heap holds can starve beside refetches.
+- Seen: a user's sort order stops the Iceberg sink once its column is retyped. A closed OpenSearch index makes reloads fail.
+- Seen: a retirement that `node` refuses shows only as "not drained yet". On real hosts, `cluster status` does not count other machines' ingest processes.
+- Seen once: a worker exited with 134 at its first upload.
 
 ## Limits of the newer parts
 
@@ -64,7 +81,7 @@ These three have a likely cause, but none can be replayed, as its seed or its ma
 
 ## Never tried
 
-YARN and a real Spark installation under faults; TLS on a cluster; an upgrade on YARN; loss of power together with wrong clocks.
+YARN and a real Spark installation under faults; an upgrade on YARN; a rolling upgrade between builds with different code; wrong clocks together with the loss of unsynced writes.
 
 ## Tried, and left as they are
 

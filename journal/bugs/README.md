@@ -5,7 +5,6 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 
 - [A 304 of a page that the store lacked was accepted in silence](a-304-of-a-page-that-the-store-lacks-is-accepted.md)
 - [A CSV header of 0.3.0 stopped a replay](a-csv-header-of-0.3.0-stops-a-replay.md)
-- [Damaged order values stopped all runs](damaged-order-values-stop-all-runs.md)
 - [A Hive-style folder was missed from inside, or with a long line](hive-folder-is-missed-from-inside-or-with-a-long-line.md)
 - [A Hudi partition brought back deleted rows](a-hudi-partition-brings-back-deleted-rows.md)
 - [A Parquet MAP for a record became nulls](parquet-map-into-a-record-becomes-nulls.md)
@@ -23,6 +22,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A PostgreSQL table that returned lost its access rules](a-postgres-table-that-returns-loses-its-access-rules.md)
 - [A WARC that was cut in a header, and then appended to, was accepted](a-warc-that-is-cut-in-a-header-is-accepted.md)
 - [A ZooKeeper secret that was set later closed nothing](zookeeper-secret-that-is-set-later-closes-nothing.md)
+- [A `FILTER` in `HAVING` read an alias](a-filter-in-having-read-an-alias.md)
 - [A `StringSource` of Spring could not be compiled](a-string-source-of-spring-cannot-be-compiled.md)
 - [A `Transformer` gave back another resolver than the job's](a-transformer-gives-back-another-resolver.md)
 - [A `WARC-Date` without a zone let an old page win](a-warc-date-without-a-zone-lets-an-old-page-win.md)
@@ -43,6 +43,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A backup to a slow disk never ended under frequent rollbacks](a-backup-to-a-slow-disk-chases-rollbacks.md)
 - [A backup took a failed `stat` for an empty file](a-backup-takes-a-failed-stat-for-an-empty-file.md)
 - [A backup without its newest log entries passed `verify`](a-backup-without-its-newest-log-entries-passes-verify.md)
+- [A backup's time grew with the square of the kept versions](a-backups-time-grew-with-the-square-of-the-kept-versions.md)
 - [A bad escape in a path got 500](a-bad-escape-in-a-path-gets-500.md)
 - [A bad key after a compaction lost the position](a-bad-key-after-a-compaction-lost-the-position.md)
 - [A bare `approve` published a result that nobody saw](a-bare-approve-publishes-a-result-that-nobody-saw.md)
@@ -54,6 +55,11 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A batch that was repeated after an upgrade was refused as other content](a-warc-repeated-after-the-upgrade-is-refused.md)
 - [A batch without --input went to a job that never went live](batch-without-input-goes-to-a-job-that-never-goes-live.md)
 - [A block that vanished on Spark got the job blamed](a-vanished-block-gets-the-job-blamed.md)
+- [A boot with a slow clock dropped a consumer's unread changes](a-boot-with-a-slow-clock-drops-a-consumers-unread-changes.md)
+- [A boot with a slow clock ended a pin](a-boot-with-a-slow-clock-ends-a-pin.md)
+- [A bucket's files of one second were taken by name](a-buckets-files-of-one-second-are-taken-by-name.md)
+- [A bucket's folder named `input` was taken for a store's](a-buckets-folder-named-input-is-taken-for-a-stores.md)
+- [A build doubled the calls that a costly map made at once](a-build-doubles-the-calls-of-a-costly-map.md)
 - [A build that lost its jump kept folders far ahead](a-branch-that-lost-its-jump-keeps-folders-far-ahead.md)
 - [A busy server committed to the store that took its path](a-busy-server-commits-to-the-store-that-took-its-path.md)
 - [A busy server never accepted a large recrawl](a-large-recrawl-with-revisits-is-never-accepted-by-a-busy-server.md)
@@ -61,22 +67,32 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A cache below a listed folder hid a new file](a-cache-below-a-listed-folder-hides-a-new-file.md)
 - [A calling task whose run had lost its folder paid ten times](a-calling-task-without-its-folder-pays-ten-times.md)
 - [A cancellation spoils a costly map](cancel-spoils-a-costly-map-and-wrong-answers-are-saved.md)
+- [A cancelled `--reread` had sound revisits refused](a-cancelled-reread-has-sound-revisits-refused.md)
 - [A cancelled case-sensitive job erased a live field](a-cancelled-case-sensitive-job-erases-a-live-field.md)
 - [A cancelled deployment suspended the live job's order](a-cancelled-deployment-suspends-the-live-jobs-order.md)
 - [A cancelled deployment voided other inputs' receipts](a-cancelled-deployment-voids-other-inputs-receipts.md)
 - [A cancelled deployment's check dropped an archive's pages](a-cancelled-deployments-check-drops-an-archives-pages.md)
 - [A cancelled deployment's holds crowded out the open ones](a-cancelled-deployments-holds-crowd-out-the-open-ones.md)
 - [A cancelled job went live, and batches lacked its new field](a-cancelled-job-goes-live-and-batches-lack-its-field.md)
+- [A cancelled job's field refused sound batches](a-cancelled-jobs-field-refuses-sound-batches.md)
+- [A cancelled preview kept a built-in job from its upgrade](a-cancelled-preview-keeps-a-built-in-job-from-its-upgrade.md)
 - [A captured HTTP client's settings pass for the same function](a-captured-http-clients-settings-pass-for-the-same-function.md)
+- [A captured client's trust store kept the old answers](a-captured-clients-trust-store-keeps-the-old-answers.md)
+- [A cast with two colons took the whole expression before it](a-cast-with-two-colons-took-the-whole-expression.md)
 - [A chain of a thousand maps overflowed the stack](a-chain-of-a-thousand-maps-overflows-the-stack.md)
 - [A chain of splits exhausted the heap](chain-of-splits-exhausts-the-heap.md)
 - [A chained input never gets its new field](a-chained-input-never-gets-its-new-field.md)
+- [A challenge without a header of its own replaced its page](a-challenge-in-a-body-replaces-its-page.md)
+- [A change of fields ended a quarantine](a-change-of-fields-ends-a-quarantine.md)
+- [A change of fields had an equal snapshot refused](a-change-of-fields-has-an-equal-snapshot-refused.md)
 - [A change of the key nulled a large array, under a false declaration](debezium-nulls-an-array-when-its-key-changes.md)
+- [A change of the key nulled a large number or text](a-change-of-the-key-nulls-a-large-number-or-text.md)
 - [A change of the log level kept stale rows](deploy-keeps-stale-rows-after-a-change-of-log-level.md)
 - [A change to a large array was seen until a later row undid it](a-change-to-a-large-array-that-a-later-row-undoes-is-seen.md)
 - [A changed ZooKeeper secret left no leader](changed-zookeeper-secret-leaves-no-leader.md)
 - [A changed static field or setting mixed rows](changed-static-field-or-setting-mixes-rows.md)
 - [A charter from a backup lifts the seal](a-charter-from-a-backup-lifts-the-seal.md)
+- [A cherry-pick stopped an Iceberg source](a-cherry-pick-stops-an-iceberg-source.md)
 - [A class file that was read as a resource kept stale rows](deploy-keeps-stale-rows-of-a-class-read-as-resource.md)
 - [A class in a LinkedHashMap kept stale rows](class-in-linked-hash-map-keeps-stale-rows.md)
 - [A class that the data names kept stale rows](deploy-keeps-stale-rows-of-a-class-named-by-data.md)
@@ -86,25 +102,33 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A cleaned file that a job unpacked on first use loses rows](a-cleaned-file-that-a-job-unpacked-on-first-use-loses-rows.md)
 - [A cleaned scratch folder turns sound records into failures](a-cleaned-scratch-folder-turns-sound-records-into-failures.md)
 - [A cleaner by age took unpacked files and spared the canary](a-cleaner-by-age-takes-unpacked-files-and-spares-the-canary.md)
+- [A cleaner during the first call had a guess saved](a-cleaner-during-the-first-call-has-a-guess-saved.md)
 - [A cleaner took a file while a task or a program ran](a-cleaner-takes-a-file-while-a-program-runs.md)
 - [A cleaner with a fast clock ended a pin](a-cleaner-with-a-fast-clock-ends-a-pin.md)
 - [A cleaner with a slow clock shortened others' pins](a-cleaner-with-a-slow-clock-shortens-pins.md)
 - [A client waited for ever after a reboot of its server](client-waits-for-ever-after-a-reboot.md)
 - [A client waited for ever on a dropped connection](client-waits-for-ever-on-a-dropped-connection.md)
+- [A clock that was seconds behind stopped a Kafka source for good](a-slow-clock-stops-a-kafka-source-for-good.md)
 - [A clone in its original's place deletes its input (open)](a-clone-in-its-originals-place-deletes-its-input.md)
 - [A clone that went on first deleted its original's input](a-clone-that-goes-on-first-deletes-its-originals-input.md)
 - [A cloned volume deleted its original's input](a-cloned-volume-deletes-its-originals-input.md)
 - [A cluster could not start in a folder with an accent](a-cluster-cannot-start-in-a-folder-with-an-accent.md)
 - [A cluster of three workers stopped when one was lost](a-cluster-of-three-workers-stops-when-one-is-lost.md)
+- [A column in a file overrode its partition's value](a-column-in-a-file-overrides-its-partition-value.md)
+- [A comma bound as tightly as a join](a-comma-bound-as-tightly-as-a-join.md)
 - [A command gave up on a restarting server](command-gives-up-on-a-restarting-server.md)
+- [A compaction brought back what a lake source had skipped](a-compaction-brings-back-what-a-lake-source-skipped.md)
 - [A completed list got a sound record quarantined](a-completed-list-quarantines-a-sound-record.md)
+- [A compressed 403 refused its archive](a-compressed-403-refuses-its-archive.md)
 - [A constant that a costly map used made its token count](a-constant-that-a-costly-map-uses-makes-its-token-count.md)
 - [A constructor was applied twice in the next module](a-constructor-is-applied-twice-in-the-next-module.md)
 - [A consumer could not let go of a full disk](a-consumer-cannot-let-go-of-a-full-disk.md)
 - [A consumer's step forward was refused against the manual](a-consumers-step-forward-is-refused.md)
+- [A converter that replaced nulls could be confirmed](a-default-converter-was-confirmed-and-replaced-nulls.md)
 - [A copied row iterated in another order](a-copied-row-iterates-in-another-order.md)
 - [A copy at the root of another volume deleted its original's input](a-copy-on-another-volume-deletes-its-originals-input.md)
 - [A copy at the same path overwrites its original's sink](a-copy-at-the-same-path-overwrites-its-originals-sink.md)
+- [A copy between a disk and a bucket was called no store](a-copy-between-a-disk-and-a-bucket-is-no-store.md)
 - [A copy from between an upgrade and its first run deleted its original's input](a-copy-just-after-an-upgrade-deletes-its-originals-input.md)
 - [A copy of a chained store gives up its original's changes](a-copy-of-a-chained-store-gives-up-its-originals-changes.md)
 - [A copy of all settings mixed rows](a-copy-of-all-settings-mixes-rows.md)
@@ -114,6 +138,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A copy without state stops its sinks](a-copy-without-state-stops-its-sinks.md)
 - [A corrected file in a watched folder undoes newer files](a-corrected-file-in-a-watched-folder-undoes-newer-files.md)
 - [A corrected file that came back undid newer files](a-corrected-file-that-comes-back-undoes-newer-files.md)
+- [A corrected name mapping never reached the input](a-corrected-name-mapping-never-reaches-the-input.md)
+- [A correction that came during a held run started no run](a-correction-during-a-held-run-starts-no-run.md)
 - [A costly call that was streaming its answer was stopped](a-costly-call-that-is-streaming-its-answer-is-stopped.md)
 - [A costly client's static token makes runs full (open)](a-costly-clients-static-token-makes-runs-full.md)
 - [A costly map hid a file that a step shared](a-costly-map-hides-a-file-that-a-step-shares.md)
@@ -125,6 +151,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A cut WARC record swallowed the next](cut-warc-record-swallows-the-next.md)
 - [A cut WARC record with only a payload digest swallowed the next](cut-warc-record-with-a-payload-digest-swallows-the-next.md)
 - [A cut answer is a step without changes](a-cut-answer-is-a-step-without-changes.md)
+- [A cut-off broker hid a tombstone](a-cut-off-broker-hides-a-tombstone.md)
+- [A cut-off broker stopped a source for good](a-cut-off-broker-stops-a-source-for-good.md)
 - [A cutover failed on batches that a rival had cleaned up](a-cutover-fails-on-batches-that-a-rival-has-cleaned-up.md)
 - [A damaged store left its late batches behind](a-damaged-store-leaves-its-late-batches-behind.md)
 - [A data-only restore left a PostgreSQL table stale](a-data-only-restore-leaves-a-postgres-table-stale.md)
@@ -137,6 +165,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A delete missed a row in a PostgreSQL partition](a-delete-misses-a-row-in-a-postgres-partition.md)
 - [A delete removed the wrong row under another replica identity](debezium-deletes-the-wrong-row-under-another-replica-identity.md)
 - [A delete under another key converter deleted nothing](a-debezium-delete-under-another-key-deletes-nothing.md)
+- [A deleted key stayed after a `--reread`](a-deleted-key-stays-after-a-reread.md)
 - [A deployment during a takeover left no store open](a-deployment-during-a-takeover-leaves-no-store-open.md)
 - [A deployment forgot the payloads that came during its build](a-deployment-forgets-the-payloads-that-came-during-its-build.md)
 - [A deployment hid a changing map, and corrupted its sums](a-deployment-hides-a-changing-map-and-corrupts-its-sums.md)
@@ -145,6 +174,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A deposed NameNode made a batch of stale files](deposed-namenode-makes-a-batch-of-stale-files.md)
 - [A descending set turned sound records into failures](a-descending-set-in-a-row-turns-sound-records-into-failures.md)
 - [A discarded job stayed in memory](a-discarded-job-stays-in-memory.md)
+- [A disk that hung under a costly map stopped all versions, and `cancel`](a-hung-disk-under-a-costly-map-stops-all-versions.md)
 - [A disk that was rolled back used version numbers again](a-disk-that-is-rolled-back-uses-version-numbers-again.md)
 - [A double was rounded to a float until the cutover](a-double-is-rounded-to-a-float-until-the-cutover.md)
 - [A double was still rounded if the upgrade came during its deployment](a-double-is-rounded-after-an-upgrade-during-its-deployment.md)
@@ -178,10 +208,15 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A final pipeline stopped the OpenSearch sink](a-final-pipeline-stops-the-opensearch-sink.md)
 - [A finished export stopped clean-up for an hour](finished-export-stops-clean-up-for-an-hour.md)
 - [A finished file of another user is overtaken by a newer one](a-finished-file-of-another-user-is-overtaken-by-a-newer-one.md)
+- [A first commit filled a lost slot of an older epoch](a-first-commit-fills-a-lost-slot-of-an-older-epoch.md)
+- [A first load kept rows that the table lacks](a-first-load-keeps-rows-that-the-table-lacks.md)
+- [A first read that changed replicas kept a deleted key](a-first-read-that-changes-replicas-keeps-a-deleted-key.md)
+- [A first read took a key whose tombstone had expired in a new partition](a-first-read-takes-a-key-whose-tombstone-expired.md)
 - [A flipped bit in the shuffle was published](flipped-partition-in-the-shuffle-is-published.md)
 - [A folder source's replay drops files that were deleted once taken](a-folder-sources-replay-drops-files-that-were-deleted-once-taken.md)
 - [A folder that is mounted into two stores loses input](a-folder-that-is-mounted-into-two-stores-loses-input.md)
 - [A folder with two builds deployed the old one](folder-with-two-builds-deploys-the-old-one.md)
+- [A folder's source undoes later batches after a salvage](a-folder-source-undoes-later-batches-after-a-salvage.md)
 - [A forced policy hid rows from the PostgreSQL sink](a-forced-policy-hid-rows-from-the-postgres-sink.md)
 - [A forgotten deployment was reported as not made](a-forgotten-deployment-was-reported-as-not-made.md)
 - [A fourth control machine left no NameNode](a-fourth-control-machine-leaves-no-namenode.md)
@@ -191,21 +226,27 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A frozen clean-up deleted files of the store that took its path](a-frozen-clean-up-deletes-files-of-the-store-that-took-its-path.md)
 - [A frozen leader committed a file of a removed source](a-frozen-leader-commits-a-file-of-a-removed-source.md)
 - [A frozen leader committed a reload that was refused](a-frozen-leader-commits-a-reload-that-was-refused.md)
+- [A frozen leader's executors went on calling beside the new leader's run](a-frozen-leaders-executors-go-on-calling.md)
 - [A frozen server accepted part of a refused inbox batch](a-frozen-server-accepts-part-of-a-refused-inbox-batch.md)
 - [A frozen server deleted the export that had replaced its own](frozen-server-deletes-the-export-that-replaced-its-own.md)
 - [A frozen server removed a source that was added again](a-frozen-server-removes-a-connector-that-was-added-again.md)
 - [A frozen server repeated a reload or a skip](a-frozen-server-repeats-a-source-sync-over-later-batches.md)
 - [A frozen target held up deployments and other sinks](a-frozen-target-holds-up-deployments-and-other-sinks.md)
 - [A frozen target stopped all runs on a cluster](a-frozen-target-stops-all-runs-on-a-cluster.md)
+- [A full HDFS was not known as full](a-full-hdfs-is-not-known-as-full.md)
 - [A full backlog gave a source advice that it cannot follow](a-full-backlog-keeps-out-a-sources-correction.md)
 - [A full ext4 disk kept the files of dead runs](a-full-ext4-disk-keeps-the-files-of-dead-runs.md)
+- [A full run stopped all versions while it checked the kept ones](a-full-run-stopped-all-versions-while-it-checked-the-kept-ones.md)
 - [A full scratch disk quarantines sound records](a-full-scratch-disk-quarantines-sound-records.md)
 - [A full scratch disk turns sound records into failures](a-full-scratch-disk-turns-sound-records-into-failures.md)
 - [A full temporary folder called sound Parquet bad](full-temporary-folder-calls-sound-parquet-bad.md)
 - [A gateway's 200 passed for no changes, or for a pin](a-gateways-200-passes-for-no-changes-or-a-pin.md)
 - [A gateway's 403, 302, 499 or page of HTML called a batch refused that may have been accepted](a-gateways-own-answer-is-taken-for-a-refusal.md)
+- [A gateway's 404 counted as a missing Iceberg table](a-gateways-404-counts-as-a-missing-iceberg-table.md)
+- [A gateway's 404 counted as a missing object](a-gateways-404-counts-as-a-missing-object.md)
 - [A gateway's 404 or 408 called a batch refused that may have been accepted](a-gateway-refuses-an-accepted-batch.md)
 - [A getter that was called by reflection made a token count](a-getter-by-reflection-makes-a-token-count.md)
+- [A group that may only read a store could replace its jobs](a-reading-group-can-replace-the-jobs.md)
 - [A half-closed connection called a sound batch wrong](half-closed-connection-calls-a-sound-batch-wrong.md)
 - [A header could override the method](a-header-overrides-the-method.md)
 - [A hold or an outage lets a poison record fail a sound deployment](a-hold-or-an-outage-lets-a-poison-record-fail-a-sound-deployment.md)
@@ -217,6 +258,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A job that always exhausted direct memory never failed its deployment](a-job-that-always-exhausts-direct-memory-never-fails-its-deployment.md)
 - [A job that closed `System.out` silenced the process](a-job-that-closes-system-out-silences-the-process.md)
 - [A job that could not be inspected hid what a costly map loaded](a-job-that-cannot-be-inspected-hides-what-a-costly-map-loads.md)
+- [A job that fitted the executors' heap had every tick's records quarantined](a-job-that-fits-the-executors-heap-has-its-ticks-quarantined.md)
 - [A job that had grown by small batches never turned to a full run](a-grown-job-never-turns-to-a-full-run.md)
 - [A job that is loaded afresh cannot load its native library](a-reloaded-job-cannot-load-its-native-library.md)
 - [A job that is loaded afresh loses its JDBC driver](a-reloaded-job-loses-its-jdbc-driver.md)
@@ -234,6 +276,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A join copied its large side to every bucket](a-join-copies-its-large-side-to-every-bucket.md)
 - [A join to an aggregate by a decimal key doubled rows](decimal-key-join-doubles-rows.md)
 - [A key or a date format from define mixed rows](a-key-or-a-date-format-from-define-mixes-rows.md)
+- [A key that later became deferrable lost rows](a-key-that-later-became-deferrable-loses-rows.md)
 - [A key that was retyped to an instant lost a user's values](a-key-retyped-to-an-instant-loses-a-users-values.md)
 - [A killed build stopped clean-up for ten minutes, even after `cancel`](a-killed-build-stops-clean-up-for-ten-minutes.md)
 - [A killed cancel with a fast clock cancelled every run](a-killed-cancel-with-a-fast-clock-cancels-every-run.md)
@@ -242,18 +285,18 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A killing record was never quarantined if each start had a new temporary folder](a-killing-record-is-never-quarantined-if-each-start-has-a-new-tmp.md)
 - [A killing record was never quarantined if pods started slowly](a-killing-record-is-never-quarantined-if-pods-start-slowly.md)
 - [A lagging consumer's changes exhausted the heap](a-lagging-consumers-changes-exhaust-the-heap.md)
+- [A lake file that was added again under its old name was not read](a-file-that-is-added-again-under-its-old-name-is-not-read.md)
+- [A lake source missed a repeated key whose hash a removed key had](a-lake-source-misses-a-repeated-key-whose-hash-a-removed-key-has.md)
 - [A large page exhausted a small server's heap](a-large-page-exhausts-a-small-servers-heap.md)
 - [A late `sink sync` took the target back from a restored store](a-late-sink-sync-takes-the-target-back.md)
 - [A late batch for a dropped input failed a deployment](a-late-batch-for-a-dropped-input-fails-a-deployment.md)
 - [A late change to a huge array is seen until a later row undoes it (open)](a-late-change-to-a-huge-array-that-a-later-row-undoes-is-seen.md)
+- [A late line revived what a snapshot had deleted](a-late-line-revives-what-a-snapshot-deleted.md)
 - [A late request deleted a table that the OpenSearch sink kept](a-late-request-deletes-a-table-that-the-opensearch-sink-keeps.md)
 - [A later map spoiled the scratch buffer of `tryFlatMap`](a-later-map-spoils-the-scratch-buffer-of-try-flat-map.md)
 - [A leader that could not reach HDFS kept the lead](leader-without-hdfs-keeps-the-lead.md)
 - [A leader that no executor reached gave way late](a-leader-that-no-executor-reaches-gives-way-late.md)
 - [A leader that no executor reached kept the lead for minutes](a-leader-that-no-executor-reaches-keeps-the-lead.md)
-- [A recrawl with few changes left the preferred workers](a-recrawl-with-few-changes-leaves-the-preferred-workers.md)
-- [A server on YARN started without its second executor](a-server-on-yarn-starts-without-its-second-executor.md)
-- [A sick worker kept its tasks, and an heir stayed cold](a-sick-worker-keeps-its-tasks-and-an-heir-stays-cold.md)
 - [A leader that sees another folder skips files and reorders them](a-leader-that-sees-another-folder-skips-files-and-reorders-them.md)
 - [A leader whose puts were lost stopped uploads at all servers](a-leader-whose-puts-are-lost-stops-uploads-at-all-servers.md)
 - [A leader with an older `--keep` expired what the store was told to keep](a-leader-with-an-older-keep-expires-what-the-store-was-told-to-keep.md)
@@ -262,11 +305,13 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A line without its order field undid newer records](a-line-without-its-order-value-undoes-newer-records.md)
 - [A link hid the folder `deleted=true`, and its deletes became upserts](a-link-hides-a-partition-folder.md)
 - [A link in the inbox showed a file that its maker could not read](a-link-in-the-inbox-shows-a-file-that-its-maker-cannot-read.md)
+- [A link to an odd IPv6 host counted only on a newer Java](a-zone-in-a-host-counts-only-on-a-newer-java.md)
 - [A link to the store pauses its sources](a-link-to-the-store-pauses-its-sources.md)
 - [A linked inbox took a file that was being written](linked-inbox-takes-a-file-that-is-being-written.md)
 - [A list in one header field exhausted the heap](a-list-in-one-header-exhausts-the-heap.md)
 - [A list that the results of `tryFlatMap` share got a sound record quarantined](a-list-that-the-results-of-try-flat-map-share-quarantines-a-sound-record.md)
 - [A log entry from a backup was not the original's](a-log-entry-from-a-backup-is-not-the-originals.md)
+- [A lone server published no more after a moment without threads](a-lone-server-stops-after-a-moment-without-threads.md)
 - [A long chain of maps overflowed the stack](a-long-chain-of-maps-overflows-the-stack.md)
 - [A long chain of streams had sound records blamed](a-long-chain-of-streams-blames-sound-records.md)
 - [A long name in the inbox was never taken, or never returned](long-inbox-name-is-never-taken-or-returned.md)
@@ -276,6 +321,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A lost scratch folder stopped all versions](lost-scratch-folder-stops-all-versions.md)
 - [A lowered retention hid a shared input's tombstone](a-lowered-retention-hid-a-shared-inputs-tombstone.md)
 - [A machine whose name was gone stopped the cluster](machine-whose-name-is-gone-stops-the-cluster.md)
+- [A map after `saved` stopped all runs at one record](a-map-after-saved-rows-stops-all-runs-at-one-record.md)
 - [A map changed the bytes that a pushed-down top saw](a-map-changes-the-bytes-of-a-pushed-down-top.md)
 - [A map changed the bytes that other steps saw](map-changes-the-bytes-of-other-steps.md)
 - [A map sorted the list that other steps saw](a-map-sorts-the-list-of-other-steps.md)
@@ -290,6 +336,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A moved key's compacted tombstone went unnoticed](a-moved-keys-compacted-tombstone-went-unnoticed.md)
 - [A moved store could not take its metadata from a backup](a-moved-store-cannot-take-its-charter-from-a-backup.md)
 - [A name that starts with -h submitted nothing, with exit 0](a-name-that-starts-with-dash-h-submits-nothing-with-exit-0.md)
+- [A narrowed `DECIMAL` kept values that do not fit](a-narrowed-decimal-kept-values-that-do-not-fit.md)
 - [A nested Parquet column was missed without a warning](a-nested-parquet-column-is-missed-without-a-warning.md)
 - [A new Java let a held deployment replace the live job](a-new-java-lets-a-held-deployment-replace-the-live-job.md)
 - [A new PostgreSQL column was out of order](a-new-postgres-column-is-out-of-order.md)
@@ -297,21 +344,27 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A new field brought back rows that were skipped before the upgrade](a-new-field-brings-back-rows-that-were-skipped-before-the-upgrade.md)
 - [A new field dropped a user's PostgreSQL column](a-new-field-drops-a-users-postgres-column.md)
 - [A new field dropped the access rules of a sink's table](a-new-field-drops-the-access-rules-of-a-sinks-table.md)
+- [A new field emptied another that a cancelled preview had stored](a-new-field-empties-one-of-a-cancelled-preview.md)
 - [A new field erased values in a user's PostgreSQL history](a-new-field-erases-values-in-a-users-postgres-history.md)
 - [A new field made the dump of a user's inheriting table unrestorable](a-new-field-makes-the-dump-of-a-users-child-table-unrestorable.md)
+- [A new field released a table source's quarantined records](a-new-field-releases-a-table-sources-quarantined-records.md)
 - [A new file with an earlier name and bytes was dropped](a-new-file-with-an-earlier-name-and-bytes-is-dropped.md)
 - [A new key emptied a user's PostgreSQL column](a-new-key-empties-a-users-postgres-column.md)
 - [A new leader ignored an approval](a-new-leader-ignores-an-approval.md)
 - [A new project did not build under a percent sign](a-new-project-does-not-build-under-a-percent-sign.md)
 - [A new record rested on a base that only a cache had](a-new-record-rests-on-a-base-that-only-a-cache-has.md)
+- [A new row was refused with advice that its type forbade](a-new-row-is-refused-with-advice-that-its-type-forbids.md)
+- [A new schema silently moved the PostgreSQL sink](a-new-schema-moves-the-postgres-sink.md)
 - [A null became its column's default](debeziums-default-settings-turn-null-into-the-columns-default.md)
 - [A number that was too large became infinity](number-too-large-becomes-infinity.md)
+- [A page of a few megabytes crashed `submit`](a-long-line-crashes-a-smaller-chunk.md)
 - [A page that no run took in hid a stale revisit](a-page-that-no-run-took-in-hides-a-stale-revisit.md)
 - [A page's own request for JSON deleted the page](a-pages-own-request-for-json-deletes-the-page.md)
 - [A parallel stream finds no plug-ins](parallel-stream-finds-no-plug-ins.md)
 - [A parameter of a held `Transformer` mixed rows](a-parameter-of-a-held-transformer-mixes-rows.md)
 - [A pattern's predicate from a service mixes rows](a-patterns-predicate-from-a-service-mixes-rows.md)
 - [A paused clean-up ended a newer pin](a-paused-clean-up-ends-a-newer-pin.md)
+- [A paused machine's clock hid a delete](a-paused-machines-clock-hides-a-kafka-delete.md)
 - [A paused replay undid a batch of an opened store](a-paused-replay-undoes-a-batch-of-an-opened-store.md)
 - [A paused restore deleted the logs of a store that had taken over](a-paused-restore-deletes-the-logs-of-a-store-that-has-taken-over.md)
 - [A paused restore wakes and deletes the restored store's input](a-paused-restore-wakes-and-deletes-the-restored-stores-input.md)
@@ -324,15 +377,21 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A plain copy deleted the input of a renamed original](a-plain-copy-deletes-the-input-of-a-renamed-original.md)
 - [A plain copy from HDFS to a local disk used version numbers again](a-plain-copy-from-hdfs-uses-version-numbers-again.md)
 - [A plug-in below the working folder made runs elsewhere full](a-plugin-below-the-working-folder-makes-runs-elsewhere-full.md)
+- [A poison record beside one hung disk stopped all versions](a-poison-record-beside-a-hung-disk-stops-all-versions.md)
 - [A poison record failed the repair of a job that cannot be loaded](a-poison-record-fails-the-repair-of-a-dead-job.md)
 - [A poison record with a long key is not named](a-poison-record-with-a-long-key-is-not-named.md)
 - [A pooled PostgreSQL sink ended other clients' transactions](a-pooled-postgres-sink-kills-other-clients-transactions.md)
+- [A preview that undid a drop ended quarantines](a-preview-that-undoes-a-drop-ends-quarantines.md)
 - [A program on a pool of `define` makes every run full (open)](a-program-on-a-pool-of-define-makes-every-run-full.md)
 - [A program that a worker loop started for a step mixed rows](a-program-that-a-worker-loop-starts-for-a-step-mixes-rows.md)
 - [A prompt that is edited while its deployment waits can mix answers](a-prompt-that-is-edited-while-its-deployment-waits-mixes-answers.md)
 - [A property that the JDK reads is silently ignored](a-property-that-the-jdk-reads-is-silently-ignored.md)
 - [A property that was set by reflection reached the JVM](a-property-set-by-reflection-reaches-the-jvm.md)
 - [A proxy's 429 deletes an accepted batch's file](a-proxys-429-deletes-an-accepted-batchs-file.md)
+- [A put that a gateway repeated failed a backup](a-put-that-a-gateway-repeats-fails-a-backup.md)
+- [A quarantined record was printed without its order value](a-quarantined-record-is-printed-without-its-order-value.md)
+- [A quoted default turned numbers and times into text](a-quoted-default-turned-numbers-into-text.md)
+- [A quotient lost its last digits on the way to an exact type](a-cast-quotient-loses-its-last-digits.md)
 - [A range of a page, an interval and a folder's field passed unnoticed](parts-and-binaries-pass-for-text.md)
 - [A range that was compressed afterwards replaced its page](a-range-that-is-compressed-afterwards-replaces-a-page.md)
 - [A read error leaves a record in quarantine](a-read-error-leaves-a-record-in-quarantine.md)
@@ -346,6 +405,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A record that fills the heap leaves a server half dead](a-record-that-fills-the-heap-leaves-a-server-half-dead.md)
 - [A record that kills the process is never named](a-record-that-kills-the-process-is-never-named.md)
 - [A record that waits stops runs for ever](a-record-that-waits-stops-runs-for-ever.md)
+- [A recrawl with few changes left the preferred workers](a-recrawl-with-few-changes-leaves-the-preferred-workers.md)
+- [A redirect that escaped an apostrophe counted as one to itself](a-redirect-that-escapes-an-apostrophe-counts-as-a-loop.md)
 - [A refusal before the first batch of an upgrade is not final (open)](a-refusal-before-the-first-batch-of-an-upgrade-is-not-final.md)
 - [A refusal before the first run of an upgrade was not final](a-refusal-before-the-first-run-of-an-upgrade-is-not-final.md)
 - [A refused batch barred the way back](refused-batch-bars-the-way-back.md)
@@ -356,9 +417,11 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A refused snapshot left the inbox](a-refused-snapshot-leaves-the-inbox.md)
 - [A refused snapshot showed a writer an unpublished key](a-refused-snapshot-shows-a-writer-an-unpublished-key-and-value.md)
 - [A relative XML file was tied to the first working folder](a-relative-xml-file-is-tied-to-the-first-working-folder.md)
+- [A release of all freed nothing after a snapshot's version](a-release-of-all-frees-nothing-after-a-snapshots-version.md)
 - [A reload beside an open transaction published old values](a-reload-beside-an-open-transaction-published-old-values.md)
 - [A reload brings back a file that was rolled back and skipped](a-reload-brings-back-a-file-that-was-rolled-back-and-skipped.md)
 - [A reload could not repair lost Iceberg index folders](a-reload-cannot-repair-lost-iceberg-index-folders.md)
+- [A reload deleted the records of messages without a key](a-kafka-reload-deletes-the-records-of-keyless-messages.md)
 - [A reload forgot the content of files that were gone](a-reload-forgets-the-content-of-files-that-are-gone.md)
 - [A reload left repeated rows in PostgreSQL](a-reload-leaves-repeated-rows-in-postgres.md)
 - [A reload of a new folder took the old folder's order](a-reload-of-a-new-folder-takes-the-old-folders-order.md)
@@ -412,6 +475,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A resignation at the start of a term took effect late](a-resignation-at-the-start-of-a-term-takes-effect-late.md)
 - [A resource with a combining accent had another file's URL](a-resource-with-a-combining-accent-has-another-files-url.md)
 - [A resource's URL opens the wrong file or none](a-resources-url-opens-the-wrong-file-or-none.md)
+- [A respelled table or column was emptied](a-respelled-table-or-column-was-emptied.md)
+- [A restart during Debezium's snapshot needed an operator](a-restart-during-debeziums-snapshot-needs-an-operator.md)
 - [A restore after lost disks was never served](a-restore-after-lost-disks-is-never-served.md)
 - [A restore by the runbook dropped a newer field for good](a-restore-by-the-runbook-drops-a-field-for-good.md)
 - [A restore cannot get past an old quarantine](a-restore-cannot-get-past-an-old-quarantine.md)
@@ -430,6 +495,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A restore used version numbers again](a-restore-uses-version-numbers-again.md)
 - [A restore without a rollback leaves a chained input wrong](a-restore-without-a-rollback-leaves-a-chained-input-wrong.md)
 - [A restore without ids took a backup of another history](a-restore-without-ids-takes-a-backup-of-another-history.md)
+- [A restored Delta table at the same version was not read](a-restored-delta-table-at-the-same-version-is-not-read.md)
 - [A restored Iceberg catalog stopped the sink for good](a-restored-iceberg-catalog-stops-the-sink-for-good.md)
 - [A restored OpenSearch snapshot lacked rows for good](a-restored-opensearch-snapshot-lacks-rows-for-good.md)
 - [A restored plain copy used version numbers again](a-restored-plain-copy-uses-version-numbers-again.md)
@@ -446,6 +512,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A revisit of a fetch in an earlier batch left a stale page](warc-revisit-of-an-earlier-batch-leaves-a-stale-page.md)
 - [A revisit of an earlier fetch left a stale page](warc-revisit-of-an-older-capture-leaves-a-stale-page.md)
 - [A revisit of another URL left a stale page](warc-revisit-of-another-url-leaves-a-stale-page.md)
+- [A rewritten lake file released its quarantined records](a-rewritten-lake-file-releases-its-quarantined-records.md)
 - [A rollback could replace every record without `--confirm`](a-rollback-replaces-every-record-unconfirmed.md)
 - [A rollback did not restore order values after two deployments](a-rollback-does-not-restore-order-values-after-two-deployments.md)
 - [A rollback did not withdraw a deployment's approval](a-rollback-does-not-withdraw-a-deployments-approval.md)
@@ -453,10 +520,18 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A rollback to a damaged body stopped all runs](a-rollback-to-a-damaged-body-stops-all-runs.md)
 - [A rollback, a snapshot and a release in one run lost a record](a-release-after-a-rollback-and-a-snapshot-loses-the-record.md)
 - [A root that may not change owners could not write](root-that-may-not-chown-cannot-write.md)
+- [A rounded mean cut a view's key to one column](a-rounded-mean-cut-a-views-key.md)
 - [A run during a sliced `verify` ignored the deployment](a-run-during-a-sliced-verify-ignores-the-deployment.md)
+- [A run failed once a record had ended all three resident workers](a-run-fails-once-a-record-has-ended-all-workers.md)
+- [A run hung for ever once two partners had no room for its blocks](a-run-hangs-once-two-partners-have-no-room.md)
 - [A run outgrew a small scratch disk for good](a-run-outgrows-a-small-scratch-disk-for-good.md)
 - [A run that found a damaged body still failed after resending](a-run-that-found-a-damaged-body-fails-after-resending.md)
 - [A running server filled a lost entry's slot again, despite its witness](a-running-server-refills-a-lost-entry-despite-its-witness.md)
+- [A salvage after one small lost file wrote no record](a-salvage-after-one-small-lost-file-writes-no-record.md)
+- [A salvage brought back deleted records](a-salvage-brings-back-deleted-records.md)
+- [A salvage dropped quarantined records and remembered deletes](a-salvage-drops-quarantined-records-and-remembered-deletes.md)
+- [A salvage listed a batch of changes as a snapshot](a-salvage-lists-a-batch-of-changes-as-a-snapshot.md)
+- [A salvage said to deploy a cancelled job](a-salvage-says-to-deploy-a-cancelled-job.md)
 - [A saved record came back changed](a-saved-record-comes-back-changed.md)
 - [A scan of the job's jars finds nothing](a-scan-of-the-jobs-jars-finds-nothing.md)
 - [A scratch disk that is full for a moment fails a sound deployment](a-scratch-disk-that-is-full-for-a-moment-fails-a-sound-deployment.md)
@@ -473,6 +548,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A served copy joined its original's election](a-served-copy-joins-its-originals-election.md)
 - [A server of 0.1 accepted batches after the upgrade](old-server-accepts-batches-after-upgrade.md)
 - [A server of a deleted store wrecks the new one at its path](a-server-of-a-deleted-store-wrecks-the-new-one-at-its-path.md)
+- [A server on YARN started without its second executor](a-server-on-yarn-starts-without-its-second-executor.md)
 - [A server on a replaced store answered reads](a-server-on-a-replaced-store-answers-reads.md)
 - [A server that was elected again while it started Spark never published again](a-server-elected-again-while-it-starts-spark-hangs.md)
 - [A server that woke up repeated an old `clean`, and expired newer versions](a-server-that-wakes-repeats-an-old-clean-and-expires-newer-versions.md)
@@ -482,6 +558,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A shallow walk above the store failed every run](a-shallow-walk-above-the-store-fails-every-run.md)
 - [A short outage of reads hides a stale revisit (open)](a-short-read-outage-hides-a-stale-revisit.md)
 - [A short outage silenced a source four times as long](a-short-outage-silences-a-source-four-times-as-long.md)
+- [A sick worker kept its tasks, and an heir stayed cold](a-sick-worker-keeps-its-tasks-and-an-heir-stays-cold.md)
 - [A sink called a restored table up to date](a-sink-calls-a-restored-table-up-to-date.md)
 - [A sink with another prefix dropped the first prefix's tables](a-sink-with-another-prefix-drops-the-first-prefixs-tables.md)
 - [A sink's URL chose a class to run](a-sinks-url-chooses-a-class-to-run.md)
@@ -500,11 +577,14 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A slow first attempt held all uploads](a-slow-first-attempt-holds-all-uploads.md)
 - [A slow replay still expired the version of its rollback](a-slow-replay-still-expires-its-rollback.md)
 - [A slow sender of a long line held up other uploads](a-slow-sender-of-a-long-line-holds-up-other-uploads.md)
+- [A slow web archive held what other uploads need](a-slow-web-archive-holds-what-others-need.md)
 - [A slower writer starved on the batch log](a-slower-writer-starves-on-the-batch-log.md)
+- [A small page with an unclosed link filled the heap](an-unclosed-link-fills-the-heap.md)
 - [A small result window stopped the OpenSearch sink](a-small-result-window-stops-the-opensearch-sink.md)
 - [A snapshot deleted a batch that was accepted while its guard looked](snapshot-guard-misses-a-batch-accepted-meanwhile.md)
 - [A snapshot of a file that was still open deleted the rest](a-snapshot-of-an-open-file-deletes-the-rest.md)
 - [A snapshot of many files slipped past its guard](snapshot-of-many-files-slips-past-its-guard.md)
+- [A snapshot starved beside refetches](a-snapshot-starves-beside-refetches.md)
 - [A source named only 100 of the URLs to fetch again](a-source-names-only-100-of-the-urls-to-fetch-again.md)
 - [A source shows no warning of a doubtful file](a-source-shows-no-warning-of-a-doubtful-file.md)
 - [A source skips partitions named like unfinished files](a-source-skips-partitions-named-like-unfinished-files.md)
@@ -529,11 +609,16 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A stylesheet from a `StAXSource` mixed rows](a-stylesheet-from-a-stax-source-mixes-rows.md)
 - [A stylesheet that included one from a service mixed rows](a-stylesheet-that-includes-one-from-a-service-mixes-rows.md)
 - [A stylesheet with a stamp could not run on Spark](a-stylesheet-with-a-stamp-cannot-run-on-spark.md)
+- [A sum before `||` was added to the joined text](a-sum-before-two-bars-was-added-to-the-joined-text.md)
 - [A sum that overflowed was published as a negative number](a-sum-that-overflows-is-published-as-a-negative-number.md)
 - [A sync lost a race to a step that had ended](a-sync-loses-a-race-to-a-step-that-has-ended.md)
+- [A table source merged keys of another type](a-table-source-merges-keys-of-another-type.md)
+- [A table's source stayed wrong after a salvage](a-table-source-stays-wrong-after-a-salvage.md)
 - [A takeover of a served copy loses the last batches](a-takeover-of-a-served-copy-loses-the-last-batches.md)
 - [A takeover that came before its file is refused for good](a-takeover-that-came-before-its-file-is-refused-for-good.md)
 - [A takeover under load seals the store and cannot finish](a-takeover-under-load-seals-the-store-and-cannot-finish.md)
+- [A team's exclusion of bad nodes stopped every run](a-teams-exclusion-of-bad-nodes-stops-every-run.md)
+- [A team's longer heartbeat got every executor killed](a-teams-longer-heartbeat-gets-every-executor-killed.md)
 - [A team's own Spark rebuilt every step that uses Jackson](own-spark-rebuilds-every-step-that-uses-jackson.md)
 - [A template for one nested field unmapped its siblings](a-template-for-one-nested-field-unmaps-its-siblings.md)
 - [A temporary file of `define` makes every run a new job](a-temporary-file-of-define-makes-every-run-a-new-job.md)
@@ -559,6 +644,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A waiting deployment erased a column in the live job](a-waiting-deployment-erases-a-debezium-column-in-the-live-job.md)
 - [A waiting deployment publishes a replayed held batch](a-waiting-deployment-publishes-a-replayed-held-batch.md)
 - [A waiting job changed exports, floats and unnamed inputs](a-waiting-job-changes-exports-floats-and-unnamed-inputs.md)
+- [A waiting job's `body` dropped the live job's fetches](a-waiting-jobs-body-drops-the-live-jobs-fetches.md)
 - [A waiting job's respelled field changed the live job's text from CSV](a-waiting-respelled-field-changes-the-live-jobs-csv-text.md)
 - [A walk of a sorted copy of the variables could not run on Spark](a-walk-of-a-sorted-copy-of-the-variables-cannot-run-on-spark.md)
 - [A walk that read only names mixed rows](a-walk-that-reads-only-names-mixes-rows.md)
@@ -568,8 +654,11 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A wildcard made any batch a duplicate](a-wildcard-makes-any-batch-a-duplicate.md)
 - [A woken server replaced a newer export](a-woken-server-replaces-a-newer-export.md)
 - [A worker that was paused for long never rejoined](a-worker-that-was-paused-for-long-never-rejoins.md)
+- [A worker that was slow to load a model ended again and again](a-worker-that-is-slow-to-load-a-model-ends-again-and-again.md)
 - [A worker whose scratch disk had failed stayed healthy](a-worker-whose-scratch-disk-has-failed-stays-healthy.md)
 - [A worker's fifth executor crashed for ever](a-workers-fifth-executor-crashes-for-ever.md)
+- [A worker's full heap gave sound uploads a 500](a-workers-full-heap-gives-uploads-a-500.md)
+- [A writer that died in a commit stopped an Iceberg source for good](a-writer-that-dies-in-a-commit-stops-an-iceberg-source.md)
 - [A zone, or a plug-in's setting, mixed rows](a-zone-or-a-plug-ins-setting-mixes-rows.md)
 - [Abandoned connections held up a server without tokens](abandoned-connections-hold-up-a-server-without-tokens.md)
 - [Adding a sink again ends its pause in a copy](adding-a-sink-again-ends-its-pause-in-a-copy.md)
@@ -584,6 +673,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [After an upgrade, a new job that failed stopped every run](a-failing-job-after-an-upgrade-stops-every-run.md)
 - [After an upgrade, batches passed by the live job while another was built](after-an-upgrade-batches-pass-by-the-live-job.md)
 - [After an upgrade, batches were held to a job that had been retired before it](an-upgrade-undoes-a-cutover-for-batches.md)
+- [An ALTER TABLE left old values in Debezium's input](an-alter-table-leaves-old-values-in-a-debezium-input.md)
+- [An Iceberg column that was dropped and added again stayed null](an-iceberg-column-that-is-added-again-stays-null.md)
 - [An Iceberg sink on HDFS never worked from a local store](an-iceberg-sink-on-hdfs-never-works-from-a-local-store.md)
 - [An OpenSearch shard that came back empty was called up to date](an-opensearch-shard-that-comes-back-empty-is-called-up-to-date.md)
 - [An XPath expression from a service mixes rows](an-xpath-expression-from-a-service-mixes-rows.md)
@@ -594,21 +685,29 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An accessor was applied twice in the next module](an-accessor-is-applied-twice-in-the-next-module.md)
 - [An added control machine that led lost all ingest processes](an-added-control-machine-that-leads-loses-all-ingest-processes.md)
 - [An altered PostgreSQL table kept its old layout](an-altered-postgres-table-keeps-its-old-layout.md)
+- [An archive's video had to fit the scratch disk](an-archives-video-must-fit-the-scratch-disk.md)
 - [An archived file is taken again after `--skip-changed`](an-archived-file-is-taken-again-after-skip-changed.md)
 - [An archived partition is taken again after a deployment](an-archived-partition-is-taken-again-after-a-deployment.md)
 - [An array's new interface kept stale rows](an-arrays-new-interface-keeps-stale-rows.md)
 - [An automatic quarantine was listed with a batch that did not exist](an-automatic-quarantine-is-listed-with-a-batch-that-does-not-exist.md)
 - [An earlier build was shut out by a refusal, and not by a run](an-earlier-build-is-shut-out-by-a-refusal-and-not-by-a-run.md)
 - [An earlier release's backup was refused by the restore](an-earlier-releases-backup-is-refused-by-the-restore.md)
+- [An earlier version's input lacked dropped fields](an-earlier-versions-input-lacks-dropped-fields.md)
 - [An edited request kept a costly map's answers](an-edited-request-keeps-a-costly-maps-answers.md)
 - [An emptied shuffle file failed a sound deployment](an-emptied-shuffle-file-fails-a-sound-deployment.md)
+- [An empty 200 of S3 counted as a success](an-empty-200-of-s3-counts-as-a-success.md)
 - [An empty CSV in a snapshot deleted its records](an-empty-csv-in-a-snapshot-deletes-its-records.md)
 - [An empty argument submitted the current folder](an-empty-argument-submits-the-current-folder.md)
 - [An endless recursion before a long chain was not quarantined](an-endless-recursion-before-a-chain-is-not-quarantined.md)
+- [An erased key stayed in the version log](an-erased-key-stays-in-the-version-log.md)
+- [An erased record stayed in a failed deployment's report](an-erased-record-stays-in-a-failed-deployments-report.md)
+- [An erased record stayed in the hold that had shown it](an-erased-record-stays-in-a-hold.md)
 - [An erasure-coded inbox file was lost with two disks](erasure-coded-inbox-file-is-lost-with-two-disks.md)
+- [An exact line lost to a noisy refetch](an-exact-line-loses-to-a-noisy-refetch.md)
 - [An exception leaves a buffer in another record's row](exception-leaves-a-buffer-in-another-row.md)
 - [An executor on a lost Kubernetes node was never replaced](an-executor-on-a-lost-kubernetes-node-is-never-replaced.md)
 - [An expired Debezium topic passed if it was first read as plain records](an-expired-debezium-topic-passed-if-first-read-as-plain.md)
+- [An expired receipt was told to try again for ever](an-expired-receipt-is-told-to-try-again.md)
 - [An export deleted a user's converted copy of its file](export-deletes-a-converted-file.md)
 - [An export forgot the date of a revisit](an-export-forgets-the-date-of-a-revisit.md)
 - [An export from servers was empty after a loss of power](export-from-servers-is-empty-after-power-loss.md)
@@ -626,12 +725,14 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An inbox name with the stand-in for a colon failed a backup](a-name-with-the-stand-in-for-a-colon-fails-a-backup.md)
 - [An inbox on its own volume was never accepted](inbox-on-its-own-volume-is-never-accepted.md)
 - [An index on a dropped and a moved column stopped the PostgreSQL sink](an-index-on-a-dropped-and-a-moved-column-stops-the-postgres-sink.md)
+- [An index that later became the identity deleted another row](a-later-index-as-identity-deletes-another-row.md)
 - [An ingest process never got over a lost scratch folder](an-ingest-process-never-gets-over-a-lost-scratch-folder.md)
 - [An input's check had no time limit](an-inputs-check-has-no-time-limit.md)
 - [An interrupted `verify` stopped clean-up for ten minutes](an-interrupted-verify-stops-clean-up.md)
 - [An interrupted reload did not start over](an-interrupted-reload-does-not-start-over.md)
 - [An interrupted reload skipped an Iceberg version](an-interrupted-reload-skips-an-iceberg-version.md)
 - [An object that two steps shared kept stale rows](deploy-keeps-stale-rows-of-a-shared-object.md)
+- [An odd redirect deleted its page](an-odd-redirect-deletes-its-page.md)
 - [An old function's first answers reached its successor](an-old-functions-first-answers-reach-its-successor.md)
 - [An old skip drops sound messages of a new topic](an-old-skip-drops-sound-messages-of-a-new-topic.md)
 - [An old snapshot got no answer from a busy server](an-old-snapshot-gets-no-answer-from-a-busy-server.md)
@@ -643,6 +744,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An open transaction let a moved key's older message win](an-open-transaction-let-a-moved-keys-older-message-win.md)
 - [An order that was added again dropped newer lines](an-order-that-is-added-again-drops-newer-lines.md)
 - [An order value of pandas was refused from ten million on](an-order-value-of-pandas-is-refused.md)
+- [An ordered input dropped Debezium's changes](an-ordered-input-drops-debeziums-changes.md)
 - [An outage ended a held build for good](an-outage-ends-a-held-build-for-good.md)
 - [An outage of DNS failed a sound deployment](a-dns-outage-fails-a-sound-deployment.md)
 - [An overtaken run quarantines a good record](an-overtaken-run-quarantines-a-good-published-record.md)
@@ -665,13 +767,17 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An upgraded store kept a reserve that is too small for HDFS](an-upgraded-store-keeps-a-small-reserve.md)
 - [An upgraded table source brought back skipped rows](an-upgraded-table-source-brings-back-skipped-rows.md)
 - [An upload without a length was accepted as an empty batch](an-upload-without-a-length-is-an-empty-batch.md)
+- [An upload's result served another job or input](an-uploads-result-serves-another-job-or-input.md)
 - [Another input's receipts, sent as a snapshot, got 500](another-inputs-receipts-as-a-snapshot-get-500.md)
 - [Another partitioner's tombstone expired unnoticed](another-partitioners-tombstone-expired-unnoticed.md)
 - [Another partitioner's topic never loaded](another-partitioners-topic-never-loaded.md)
+- [Another shape passed for the same read function](another-shape-passes-for-the-same-read-function.md)
+- [Any edit of a jar counted as another read function](any-edit-of-a-jar-counts-as-another-read-function.md)
 - [Approved rows held a deployment again](approved-rows-hold-a-deployment-again.md)
 - [Automatic quarantine fails a run beside a new input](automatic-quarantine-fails-a-run-beside-a-new-input.md)
 - [Backup and verify miss a source's damaged marks](backup-and-verify-miss-a-sources-damaged-marks.md)
 - [Batches of many files exhausted the heap](batches-of-many-files-exhaust-the-heap.md)
+- [Bits filled a String as Base64](bits-fill-a-string-as-base64.md)
 - [Blocks of two attempts were blamed on the job](blocks-of-two-attempts-are-blamed-on-the-job.md)
 - [Borrowed executors were held for good after a master's failover](borrowed-executors-are-held-for-good-after-a-masters-failover.md)
 - [Both checks passed a sum of doubles over a `float` field](test-kit-passes-a-sum-of-doubles.md)
@@ -687,25 +793,35 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Code that define made kept stale rows](code-made-in-define-keeps-stale-rows.md)
 - [Compacted tombstones went unnoticed after a load or a new retention](compacted-tombstones-go-unnoticed-after-a-load-or-a-new-retention.md)
 - [Compaction between runs filled the disk for good](idle-compaction-fills-the-disk-for-good.md)
+- [Compaction between two reads hid a delete](compaction-between-two-reads-hides-a-delete.md)
 - [Copies of one page exhausted the heap](copies-of-one-page-exhaust-the-heap.md)
 - [Copying a shared map quarantined a sound record](copying-a-shared-map-quarantines-a-sound-record.md)
 - [Crafted Parquet files passed by their charge](parquet-pages-pass-by-their-charge.md)
 - [Damage in a dropped input stopped each full run on request](damage-in-a-dropped-input-stops-a-full-run.md)
+- [Damaged order values stopped all runs](damaged-order-values-stop-all-runs.md)
+- [Debezium turned a numeric NaN into null](debezium-turns-a-numeric-nan-into-null.md)
 - [Deleted records stayed in the dictionary for good](deleted-records-stay-in-the-dictionary-for-good.md)
 - [Deletes that were compacted away stayed in the input](kafka-deletes-that-were-compacted-away-stay-in-the-input.md)
 - [Deploying a job twice hid its hold](deploying-a-job-twice-hides-its-hold.md)
 - [Each path in the inbox had all processes scanned](many-inbox-paths-scan-all-processes-for-each.md)
 - [Each poison record leaks a copy of the job](each-poison-record-leaks-a-copy-of-the-job.md)
+- [Erasing beside a held deployment kept the record](erasing-beside-a-held-deployment-keeps-the-record.md)
+- [Erasing kept an answer if a version came between its steps](erasing-keeps-an-answer-if-a-version-comes-between-its-steps.md)
+- [Erasing kept the answers of a cancelled deployment](erasing-keeps-the-answers-of-a-cancelled-deployment.md)
 - [Executors lacked a library for the check of saved records](executors-lack-a-library-for-the-check-of-saved-records.md)
 - [Executors with other settings published wrong rows](executors-with-other-settings-publish-wrong-rows.md)
 - [Files that a costly map read for each value hid a step's new file](files-that-a-costly-map-reads-for-each-value-hide-a-steps-new-file.md)
+- [Filters on an older Iceberg tag went wrong once a field was required or retyped](an-older-iceberg-tag-is-filtered-by-the-newest-schema.md)
 - [Flattened events kept deleted rows](flattened-debezium-events-keep-deleted-rows.md)
 - [Garbled chunks replaced a good page](garbled-chunks-replace-a-good-page.md)
 - [Half of a gzip page replaced a good one](half-of-a-gzip-page-replaces-a-good-one.md)
 - [Hex was decoded as Base64](debeziums-hex-is-decoded-as-base64.md)
 - [Hive-style folders lost their partition columns](hive-folders-lose-their-partition-columns.md)
+- [Idle connections filled a server's heap](idle-connections-fill-a-servers-heap.md)
 - [Idle connections without a token stopped a server](idle-connections-without-a-token-stop-a-server.md)
 - [In a container, the inbox missed a writer on the host](inbox-in-a-container-loses-the-hosts-writer.md)
+- [Ingest processes that could not start stopped all versions](ingest-processes-that-cannot-start-stop-all-versions.md)
+- [Injected failures spared every retry](injected-failures-spared-every-retry.md)
 - [Input checks keep retired jobs in the heap](input-checks-keep-retired-jobs-in-the-heap.md)
 - [Kafka's headers exhausted the heap](kafka-headers-exhaust-the-heap.md)
 - [Keyless messages behind an open transaction undid newer ones](keyless-messages-behind-an-open-transaction-undid-newer-ones.md)
@@ -714,6 +830,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Long receipts exhausted a server's heap](receipts-exhaust-the-servers-heap.md)
 - [Long zstd windows took more memory than the server had](long-zstd-windows-take-more-memory-than-the-server-has.md)
 - [Look-ups in a copy of the variables made every run full](look-ups-in-a-copy-of-the-variables-make-every-run-full.md)
+- [Lookups in an old version filled the server's heap](lookups-in-an-old-version-filled-the-servers-heap.md)
 - [Lost races paused a sink for an hour](lost-races-pause-a-sink-for-an-hour.md)
 - [Many Parquet splits at once exhausted the heap](parquet-splits-at-once-exhaust-the-heap.md)
 - [Many built-in sums exhausted a small heap](many-built-in-sums-exhaust-a-small-heap.md)
@@ -723,9 +840,11 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Merged decimals differed from a rerun](merged-decimals-differ-from-a-rerun.md)
 - [Messages that misled an operator](messages-that-misled-an-operator.md)
 - [Messages with other keys behind an open transaction undid newer ones](messages-with-other-keys-behind-an-open-transaction-undid-newer-ones.md)
+- [Nested values of Kafka Connect were not converted](nested-values-of-kafka-connect-are-not-converted.md)
 - [New fields used up a PostgreSQL table's columns](new-fields-used-up-a-postgres-tables-columns.md)
 - [Ninety tables stopped the OpenSearch sink](ninety-tables-stop-the-opensearch-sink.md)
 - [No task read past the disk cache](no-task-reads-past-the-disk-cache.md)
+- [Noise brought back a removed record](noise-brings-back-a-removed-record.md)
 - [Obsolete receipts were called a bad request](obsolete-receipts-are-called-a-bad-request.md)
 - [Odd keys on S3 were left out of a batch](odd-keys-on-s3-are-left-out.md)
 - [Of two exports that overlapped, one published part of a table](export-is-confirmed-without-its-files.md)
@@ -739,11 +858,13 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [One failed load hid the live job for the rest of a build](one-failed-load-hides-the-live-job.md)
 - [One failed open hid a stale revisit](one-failed-open-hides-a-stale-revisit.md)
 - [One failed open makes a restore drop all tables](one-failed-open-makes-a-restore-drop-all-tables.md)
+- [One fast clock in a dump had fresh lines of other keys dropped](one-fast-clock-in-a-dump-drops-fresh-lines.md)
 - [One job's library changes another job's time zone](library-changes-the-live-jobs-time-zone.md)
 - [One long URL stopped the PostgreSQL sink of a large table](one-long-url-stops-the-postgres-sink-of-a-large-table.md)
 - [One long key stopped the PostgreSQL sink in a database that publishes](one-long-key-stops-the-postgres-sink-in-a-database-that-publishes.md)
 - [One long number in a key kept a core busy](long-number-in-a-key-hangs-a-server.md)
 - [One lost executor failed a sound deployment for good](lost-executor-fails-a-sound-deployment.md)
+- [One lost log entry stopped `repair` and all backups](a-lost-log-entry-stops-repair-and-backups.md)
 - [One poison record held all uploads during a sound batch's calls](one-poison-record-holds-all-uploads-for-a-sound-batchs-calls.md)
 - [One poison record held all uploads during a sound batch's maps](one-poison-record-holds-all-uploads-for-a-sound-batchs-maps.md)
 - [One run under a fast clock let a table shrink unheld](one-run-under-a-fast-clock-lets-a-table-shrink-unheld.md)
@@ -751,10 +872,12 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [One silent call of a costly map stopped all versions](one-silent-call-of-a-costly-map-stops-all-versions.md)
 - [One stalled put to S3 stopped all versions](one-stalled-put-to-s3-stops-all-versions.md)
 - [One step under a fast clock stopped the Iceberg sink](one-step-under-a-fast-clock-stops-the-iceberg-sink.md)
+- [One sync under a slow clock misdated all Iceberg snapshots](a-slow-clock-misdates-all-iceberg-snapshots.md)
 - [One unreadable derived file stopped every backup](an-unreadable-derived-file-stops-every-backup.md)
 - [One variable from the map made runs full under a scheduler](one-variable-from-the-map-makes-runs-full-under-a-scheduler.md)
 - [One version from a fast clock stopped `--keep-for`](a-version-from-a-fast-clock-stops-keep-for.md)
 - [One worker with a newer Java fails a sound deployment](one-worker-with-a-newer-java-fails-a-sound-deployment.md)
+- [One worker without a route to a costly map's service stopped all versions](one-worker-without-a-route-to-a-service-stops-all-versions.md)
 - [One worker's full scratch disk drops an archive's pages](one-workers-full-scratch-disk-drops-an-archives-pages.md)
 - [One worker's full scratch disk refuses sound batches for good](one-workers-full-scratch-disk-refuses-sound-batches-for-good.md)
 - [One worker's hung disk stopped all versions](one-workers-hung-disk-stops-all-versions.md)
@@ -781,6 +904,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [PostgreSQL lost rows whose keys it cannot tell apart](postgres-loses-rows-whose-keys-it-cannot-tell-apart.md)
 - [Published totals skipped their record's constructor](published-totals-skip-their-records-constructor.md)
 - [Python cannot send an infinite float](python-cannot-send-an-infinite-float.md)
+- [Python refused a path that leaves a symbolic link](python-refuses-a-path-that-leaves-a-link.md)
+- [Python sent an empty batch for a file that was emptied meanwhile](python-sends-an-empty-batch-for-an-emptied-file.md)
 - [Python takes a gateway's error for a refusal](python-takes-a-gateways-error-for-a-refusal.md)
 - [Python's `get` returns another key's rows](pythons-get-returns-another-keys-rows.md)
 - [Python's `run` gives up on a long run](pythons-run-gives-up-on-a-long-run.md)
@@ -792,12 +917,15 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Requests and file names were taken for something else](requests-and-names-are-taken-for-something-else.md)
 - [Resending did not repair damage that `get` had found](resending-does-not-repair-damage-that-get-found.md)
 - [Reserved field names stopped the sinks without advice](reserved-field-names-stop-the-sinks.md)
+- [Resets of a worker's link quarantined a sound record](resets-of-a-link-quarantine-a-sound-record.md)
 - [Reused executor ids made runs fail on a healthy cluster](reused-executor-ids-make-runs-fail.md)
 - [Revisits exhausted the heap below the backlog's limit](revisits-exhaust-the-heap-below-the-backlogs-limit.md)
 - [Rows that a log's handler fed stayed stale](deploy-keeps-stale-rows-fed-by-a-log-handler.md)
 - [Rows that shared many arrays had a sound record quarantined](rows-that-share-many-arrays-quarantine-a-sound-record.md)
 - [Rows whose keys were shifted were lost](debezium-loses-rows-whose-keys-are-shifted-or-swapped.md)
 - [Runs on the store starved a deployment](runs-on-the-store-starve-a-deployment.md)
+- [SQL divided and rounded unlike PostgreSQL](sql-divided-and-rounded-unlike-postgres.md)
+- [SQL outside the manual was accepted and misread](unlisted-sql-was-accepted-and-misread.md)
 - [Savepoints and unmet constraints stopped a PostgreSQL rewrite](savepoints-and-unmet-constraints-stop-a-postgres-rewrite.md)
 - [Semicolons in a path exhausted the heap](semicolons-in-a-path-exhaust-the-heap.md)
 - [Sending a record again did not replace its damaged body](resending-does-not-replace-a-damaged-body.md)
@@ -805,12 +933,16 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Slices of a reused buffer had a sound record quarantined](slices-of-a-reused-buffer-quarantine-a-sound-record.md)
 - [Slices of one array had a sound record quarantined](slices-of-one-array-quarantine-a-sound-record.md)
 - [Slow readers of pages exhausted the heap](slow-readers-of-pages-exhaust-the-heap.md)
+- [Slow uploads filled a lone server's heap](slow-uploads-fill-a-lone-servers-heap.md)
+- [Small runs bypassed the encryption of a team's Spark](small-runs-bypass-sparks-encryption.md)
+- [Small runs failed where a firewall dropped the workers' ports](small-runs-fail-behind-a-firewall.md)
 - [Snappy stayed broken after a full temporary folder](snappy-stays-broken-after-a-full-temporary-folder.md)
 - [Some bad Kafka messages were not named by their offset](some-bad-messages-are-not-named-by-their-offset.md)
 - [Some cells and names of sound CSV were misread](csv-cells-and-names-are-misread.md)
 - [Some pages were decoded unlike a browser does](warc-page-is-decoded-unlike-a-browser.md)
 - [Sound CSV that 0.3.0 read was refused](sound-csv-of-0.3.0-is-now-refused.md)
 - [Source sync succeeds while finished files wait](source-sync-succeeds-while-finished-files-wait.md)
+- [Spark found no row by its UUID in the Iceberg sink's table](spark-finds-no-row-by-its-uuid.md)
 - [Spark's interrupt spoils an executor's classes](killed-attempt-spoils-executor-and-wrong-rows-are-published.md)
 - [Spooled files that a costly map had read made every run full](spooled-files-that-a-costly-map-has-read-make-every-run-full.md)
 - [Stray quotes swallowed rows under a header with CR LF](stray-quotes-swallow-rows-under-a-header-with-cr-lf.md)
@@ -819,7 +951,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The Iceberg sink overwrote a user's tag](the-iceberg-sink-overwrites-a-users-tag.md)
 - [The Iceberg sink removed a tag that was made during a step](the-iceberg-sink-removes-a-users-tag-that-was-made-during-a-step.md)
 - [The Java client could ask for another key, or deliver damaged changes](the-client-alters-keys-and-changes.md)
+- [The Java client sent half of a batch's later file](the-java-client-sends-half-of-a-later-file.md)
 - [The PostgreSQL sink deleted the rows of an inheriting table](the-postgres-sink-deletes-the-rows-of-an-inheriting-table.md)
+- [The advice at a quiet topic's first gap ended in a lost position](the-advice-at-a-first-gap-ends-in-a-lost-position.md)
 - [The answer to a `HEAD`, an `OPTIONS` or a `POST` emptied or deleted a page](answer-to-a-head-request-empties-a-page.md)
 - [The answer to a `POST` replaced a page, if its request was not next to it](a-post-that-is-apart-from-its-response-replaces-a-page.md)
 - [The check for refilled lists exceeded a record's budget](the-check-for-refilled-lists-exceeds-a-records-budget.md)
@@ -828,11 +962,13 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The checks of a store's identity made a slow writer lose more races](identity-checks-make-a-slow-writer-lose-more-races.md)
 - [The client took any JSON for an acknowledgement](submit-believes-any-json-answer.md)
 - [The clients leave a server on a slow link](the-clients-leave-a-server-on-a-slow-link.md)
+- [The clients missed a writer in another container](the-clients-miss-a-writer-in-another-container.md)
 - [The column names of Parquet uploads stayed in the heap](parquet-column-names-stay-in-the-heap.md)
 - [The console counted changed rows as removed](the-console-shows-changed-rows-as-removed.md)
 - [The console said "Cancelled" of a run that had published](the-console-says-cancelled-of-a-run-that-published.md)
 - [The console's Find asked for another key](the-consoles-find-asks-for-another-key.md)
 - [The console's link for the optional key "null" led to the absent key](the-consoles-link-misses-the-key-null.md)
+- [The demo's next steps named a missing command](the-demos-next-steps-name-a-missing-command.md)
 - [The disk cache filled its disk](the-disk-cache-fills-its-disk.md)
 - [The first run on an earlier release's store forgot what to keep](the-first-run-on-an-earlier-releases-store-forgets-its-keep.md)
 - [The folder of a Delta Lake table brought back deleted rows](a-delta-lake-folder-brings-back-deleted-rows.md)
@@ -848,6 +984,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The launcher's takeover left connectors behind](the-launchers-takeover-leaves-connectors-behind.md)
 - [The leader obeyed an old copy of a call between servers](the-leader-obeys-an-old-copy-of-a-call-between-servers.md)
 - [The live job deleted the answers that a build had paid for](the-live-job-deletes-the-answers-that-a-build-has-paid-for.md)
+- [The log of a quiet key took the square of the kept versions](the-log-of-a-quiet-key-took-the-square-of-the-kept-versions.md)
 - [The loss of the batch log's newest entry dropped its batch unnoticed](a-lost-newest-log-entry-drops-a-batch-unnoticed.md)
 - [The millisecond clock kept stale rows](deploy-keeps-stale-rows-of-the-millisecond-clock.md)
 - [The old code's tables were served while the new job was called live](deploy-during-first-run-is-never-built.md)
@@ -855,6 +992,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The printed `quarantine` command removes the fixed page](quarantine-removes-the-fixed-page.md)
 - [The probe for `PATH` ran the job's comparator](the-probe-for-path-runs-the-jobs-comparator.md)
 - [The quarantines of a failed run took effect](a-build-applies-a-void-quarantine.md)
+- [The remainder of a quotient was refused](the-remainder-of-a-quotient-is-refused.md)
 - [The repair for a lapsed order deleted all other records](the-repair-for-a-lapsed-order-deletes-all-other-records.md)
 - [The repair for scripts' answers repaired no page](the-repair-for-scripts-answers-repairs-no-page.md)
 - [The repeat of a folder with `_day=1` got the wrong advice](a-folder-with-an-underscore-partition-is-refused-when-repeated.md)
@@ -874,6 +1012,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Too long a job was accepted, and never ran](too-long-a-job-is-accepted-and-never-runs.md)
 - [Totals became a record beside a waiting deployment](totals-become-a-record-beside-a-waiting-deployment.md)
 - [Trailers without a token exhausted the heap](trailers-without-a-token-exhaust-the-heap.md)
+- [Twenty records that kill their process were never quarantined](twenty-killing-records-are-never-quarantined.md)
 - [Two approvals of a deployment cancelled each other](two-approvals-of-a-deployment-cancel-each-other.md)
 - [Two backups into one folder spoiled the one that had succeeded](two-backups-into-one-folder-spoil-the-first.md)
 - [Two builds that differed in a plug-in deployed the old one](two-builds-that-differ-in-a-plug-in-deploy-the-old-one.md)
@@ -881,6 +1020,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Two dots after a link in `HADOOP_CONF_DIR` named another cluster](dot-dot-after-a-link-names-another-hdfs.md)
 - [Two dots after a link that led nowhere named another store](dot-dot-after-a-dead-link-names-another-store.md)
 - [Two fields of one name lost a column](two-fields-of-one-name-lose-a-column.md)
+- [Two partners without a route to the store stopped all versions](two-partners-without-a-route-to-the-store-stop-all-versions.md)
+- [Two rankings that differ in a cast were taken for one](two-rankings-that-differ-in-a-cast-were-one.md)
 - [Two readers of a result with its own codec stopped all runs](two-readers-of-a-result-with-its-own-codec-stop-all-runs.md)
 - [Two reloads escaped their check](two-reloads-escaped-their-check.md)
 - [Two sinks that loaded at once shared one alias](two-sinks-that-load-at-once-share-one-opensearch-alias.md)
@@ -895,13 +1036,18 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Upserts delete every key for a new field](upserts-delete-every-key-for-a-new-field.md)
 - [Verify passes a backup that cannot be restored](verify-passes-a-backup-that-cannot-be-restored.md)
 - [Verify passes a backup that has lost a source's position](verify-passes-a-backup-that-has-lost-a-sources-position.md)
+- [Whole fetches dropped answers silently](whole-fetches-drop-answers-silently.md)
 - [With TLS, a cluster without its store was healthy](with-tls-a-cluster-without-its-store-is-healthy.md)
 - [With `--every now`, a mistake could not be undone after seconds](with-every-now-a-mistake-cannot-be-undone-after-seconds.md)
 - [Without Perl, the inbox missed a writer on the host](inbox-in-a-container-without-perl-loses-the-hosts-writer.md)
+- [Zones that were added to a running cluster protected nothing](zones-that-are-added-later-protect-nothing.md)
 - [`--keep-answers` failed where only the servers had the key](keep-answers-fails-where-only-the-servers-have-the-key.md)
+- [`CASE` did not guard a subquery](case-did-not-guard-a-subquery.md)
 - [`JobCheck` trusted a row's own `equals`](job-check-trusts-a-rows-own-equals.md)
+- [`LIKE` and `CONCAT` differed from PostgreSQL](like-and-concat-differed-from-postgres.md)
 - [`ReducerCheck` fails a sound reducer that checks its count](reducer-check-fails-a-sound-reducer-that-checks-its-count.md)
 - [`ReducerCheck` passed a lawless reducer](reducer-check-passes-a-lawless-reducer.md)
+- [`USING` lost its merged column](using-lost-its-merged-column.md)
 - [`backup` succeeded on damaged data](backup-succeeds-on-damaged-data.md)
 - [`batches` counted an early revisit twice](batches-counts-an-early-revisit-twice.md)
 - [`bytes_written` let a writer read kept input](bytes-written-lets-a-writer-read-kept-input.md)
@@ -913,9 +1059,20 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [`clean` failed on a full disk in another language](clean-fails-on-a-full-disk-in-another-language.md)
 - [`get` could not find the key "null"](get-cannot-find-the-key-null.md)
 - [`init` failed for a job whose `define` kept a port](init-fails-for-a-job-whose-define-keeps-a-port.md)
+- [`linkgraph` had two links under one key](linkgraph-has-two-links-under-one-key.md)
+- [`linkgraph` missed an address under another spelling](linkgraph-misses-an-address-under-another-spelling.md)
+- [`linkgraph` named another domain for a sharp s](linkgraph-names-another-domain-for-a-sharp-s.md)
+- [`log` refused a table's key after a deployment had changed it](log-refused-a-tables-key-after-a-deployment-had-changed-it.md)
 - [`node` restarted the servers that a restore had stopped](node-restarts-the-servers-that-a-restore-has-stopped.md)
+- [`noindex` after the offset of a time zone was ignored](noindex-after-a-zones-offset-is-ignored.md)
+- [`noindex` beside a rule with a value was ignored](noindex-beside-a-rule-with-a-value-is-ignored.md)
+- [`repair` and `restore` passed over lost files that the backup has](repair-passes-over-lost-files-that-the-backup-has.md)
+- [`repair` gave up a quarantined record without listing it](repair-gives-up-a-quarantined-record-without-listing-it.md)
+- [`repair` installed a file that a backup had caught half written](repair-installs-a-file-that-a-backup-caught-half-written.md)
 - [`rowsAtLeast` is older than a known version](rows-at-least-is-older-than-a-known-version.md)
 - [`run --spark` ended the leader's application](run-with-spark-ends-the-leaders-application.md)
+- [`status --check` passed although a server's last run had failed](status-check-passes-after-a-servers-failed-run.md)
+- [`status` showed a build for a held job](status-shows-a-build-for-a-held-job.md)
 - [`submit` called a sound batch bad if a deployment came between its files and its commit](submit-calls-a-sound-batch-bad-if-a-deploy-comes-between.md)
 - [`submit` crashed the JVM on its class archive](submit-crashes-on-its-class-archive.md)
 - [`submit` needed rights above its prefix](submit-needs-rights-above-its-prefix.md)

@@ -8,6 +8,6 @@
 
 **Fix.** They have an exception of their own, which becomes 410 for a request of receipts. Its words are those at which our clients stage their files again. If only the request's own upload is too old, it still gets 503, since a repeat will pass.
 
-**Test.** `UploadsTest.stagedFileThatACopyOfTheStoreCutShortIsNotAccepted`, which expected 503. So did the campaigns, for a receipt that another batch has used. They now demand 410.
+**Test.** `UploadsTest.stagedFileThatACopyOfTheStoreCutShortIsNotAccepted`, which expected 503. So did the campaigns, for a receipt that another batch has used. They now expect 410, and as ever let a 503 pass as a try that was put off.
 
 **Cost.** None.
