@@ -7,6 +7,7 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Cursor;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -152,9 +153,9 @@ public interface Operator {
     return Placement.AFTER_SENDERS;
   }
 
-  /** Returns how many of its tasks may run at once, if it is {@link Placement#EXTERNAL}. */
-  default int mostTasksAtOnce() {
-    return Integer.MAX_VALUE;
+  /** Returns how many calls each costly map allows at once, by its name. */
+  default Map<String, Integer> callLimits() {
+    return Map.of();
   }
 
   /**
@@ -203,8 +204,8 @@ public interface Operator {
 
     /**
      * After its senders, in a stage that has effects outside the run, and that sends no rows. Its
-     * tasks go in waves of at most {@link Operator#mostTasksAtOnce}, and are never speculated.
-     * Later stages see what it wrote, and once it has written, the run does not start again.
+     * tasks go in waves of at most its {@link Operator#callLimits}, and are never speculated. Later
+     * stages see what it wrote, and once it has written, the run does not start again.
      */
     EXTERNAL
   }

@@ -204,8 +204,11 @@ public record Run(
         tasks,
         source,
         runner.slots(),
-        limit ->
-            destination.isDryRun() ? CallShare.unlimited() : CallShare.take(store, isBuild, limit),
+        // A dry run makes no calls, and so shares with nobody.
+        limits ->
+            destination.isDryRun()
+                ? CallShare.take(new Object(), /* isBuild= */ false, limits)
+                : CallShare.take(store, isBuild, limits),
         workflow,
         tracker,
         job);

@@ -24,17 +24,19 @@ import dev.deltaforge.protocol.RunReport.StageReport;
 import dev.deltaforge.store.model.State;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 
 /** Takes one workflow through a plan's stages, and audits each before the next builds on it. */
 final class StageScheduler implements AutoCloseable {
   private final Plan plan;
   private final Workflow workflow;
   private final int slots;
-  private final IntFunction<CallShare> callShares;
+  private final Function<Map<String, Integer>, CallShare> callShares;
   private final ProgressTracker tracker;
   private final SourceCoordinator<?, ?> source;
   private final ResultAccumulator totals;
@@ -60,7 +62,7 @@ final class StageScheduler implements AutoCloseable {
       TaskBuilder tasks,
       SourceCoordinator<?, ?> source,
       int slots,
-      IntFunction<CallShare> callShares,
+      Function<Map<String, Integer>, CallShare> callShares,
       Workflow workflow,
       ProgressTracker tracker,
       JobCode job) {
@@ -206,15 +208,12 @@ final class StageScheduler implements AutoCloseable {
 
   /** An external stage sends nothing, so its tasks can be run a few at a time. */
   private List<TaskResult> runInWaves(int stage, List<StageTask> busy) {
-    int limit =
-        plan.inStage(stage).stream()
-            .mapToInt(it -> it.operator().mostTasksAtOnce())
-            .min()
-            .orElseThrow();
+    Map<String, Integer> limits = new HashMap<>();
+    plan.inStage(stage).forEach(it -> limits.putAll(it.operator().callLimits()));
     List<TaskResult> results = new ArrayList<>();
     while (results.size() < busy.size()) {
-      try (CallShare share = callShares.apply(limit)) {
-        int size = Math.min(busy.size() - results.size(), Math.min(slots, limit / share.divisor()));
+      try (CallShare share = callShares.apply(limits)) {
+        int size = Math.min(busy.size() - results.size(), Math.min(slots, share.mostTasks()));
         List<StageTask> wave =
             busy.subList(results.size(), results.size() + size).stream()
                 .map(task -> task.inWaveOf(size * share.divisor()))

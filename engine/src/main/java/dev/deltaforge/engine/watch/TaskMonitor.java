@@ -356,7 +356,7 @@ public final class TaskMonitor implements AutoCloseable {
     return classes != null && classes.pools().directMemory().explains(thrown);
   }
 
-  boolean ranOutOfMemory() {
+  public boolean ranOutOfMemory() {
     return ranOutOfMemory;
   }
 

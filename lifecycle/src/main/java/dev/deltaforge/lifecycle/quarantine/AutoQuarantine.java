@@ -1,9 +1,11 @@
 package dev.deltaforge.lifecycle.quarantine;
 
+import dev.deltaforge.engine.operator.input.KeyHistory;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
@@ -18,6 +20,7 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.zset.SegmentReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -263,6 +266,21 @@ public final class AutoQuarantine {
         || record.cause() == FailedRecord.Cause.EXECUTOR_DIED;
   }
 
+  /** Returns whether the last version has the rows of this very revision. */
+  private boolean wasMapped(FailedRecord record) {
+    RecordKey key = RecordKey.of(record, store.partitions());
+    var fingerprints = store.state(head.number()).segments(SetNames.fingerprints(record.input()));
+    try (SegmentReader reader = new SegmentReader(store.storage())) {
+      return key.findIn(reader.set(fingerprints))
+          .map(row -> KeyHistory.fingerprintAt(row.row(), key.routed().length))
+          .filter(record.fingerprint()::equals)
+          .isPresent();
+    } catch (DamagedFileException e) {
+      LOG.debug("A full run replaces the damaged file.", e);
+      return false;
+    }
+  }
+
   /** Returns a batch with this content, which quarantines a record that has failed. */
   public static Batch quarantineOf(FailedRecord record, String content) {
     var revision = new Operation.Revision(record.keyHex(), record.fingerprint());
@@ -431,12 +449,20 @@ public final class AutoQuarantine {
 
     /** If a record that was once mapped fails in the same way, the fault is not the new ones'. */
     void checkKeptRecordsPass() {
-      if (outcome.skippedSample()
-          && failed.values().stream().anyMatch(it -> it.cause() != FailedRecord.Cause.THREW)) {
+      if (failed.values().stream().anyMatch(this::isFaultOfTheRun)) {
         throw refusal(
             "a record that was mapped before now needs more heap or time than this run has, too."
                 + " Give it the heap and the --record-budget of the job's build");
       }
+    }
+
+    /** A full run takes no sample, but maps the kept records themselves. */
+    private boolean isFaultOfTheRun(FailedRecord record) {
+      return switch (record.cause()) {
+        case THREW -> false;
+        case TIME -> outcome.skippedSample();
+        case HEAP, EXECUTOR_DIED -> outcome.skippedSample() || wasMapped(record);
+      };
     }
 
     /**

@@ -7,11 +7,13 @@ import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.input.KeyHistory;
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.store.text.FieldText;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.ZSetCursor;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -34,6 +36,14 @@ record RecordKey(byte[] routed, List<String> fields) {
     return IntStream.range(0, words.size() / width)
         .mapToObj(i -> parse(input, words.subList(i * width, (i + 1) * width), partitions))
         .toList();
+  }
+
+  static RecordKey of(FailedRecord record, int partitions) {
+    byte[] key = HexFormat.of().parseHex(record.keyHex());
+    RowWriter row = OperatorContext.begin(new RowWriter());
+    row.writeBytes(key, 0, key.length);
+    Partitions.route(row.bytes(), row.length(), partitions);
+    return new RecordKey(row.toArray(), record.keyFields());
   }
 
   String hex() {

@@ -5,6 +5,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.clean.LeaseReleaser;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.metadata.ClockSetbacks;
 import dev.deltaforge.store.metadata.FullVersions;
 import dev.deltaforge.store.metadata.MendedTables;
 import dev.deltaforge.store.metadata.RetentionState;
@@ -17,6 +18,7 @@ import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SignedSegments;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -217,6 +219,11 @@ public final class KeptVersions {
     requirePublished(version);
     Pin pin = new Pin(logs.retentionState(), releaser, clock, version, scope);
     pin.renew(lease);
+    // Once the clock is right, any other entry would hide that a slow one has dated the pin.
+    Instant now = clock.instant();
+    ClockSetbacks.behindLastVersion(logs, now)
+        .ifPresent(
+            from -> logs.retentionState().update(it -> it.withClockAt(now, Optional.of(from))));
     return pin;
   }
 

@@ -75,6 +75,15 @@ class ClockSetbackTest {
   }
 
   @Test
+  void aLaterEntryDoesNotHideThatASlowClockDatedAPin() throws IOException {
+    at(SLOW, store -> store.kept().pin(1, HOUR));
+    at(RIGHT, store -> store.kept().pin(2, HOUR));
+
+    assertOldest(RIGHT, Duration.ZERO, 1);
+    assertOldest(RIGHT.plus(HOUR).plusSeconds(1), Duration.ZERO, 2);
+  }
+
+  @Test
   void versionsThatASlowClockDatedAgeFromWhenItWasPutRight() throws IOException {
     publish(SLOW, 2);
     Instant later = SLOW.plus(Duration.ofHours(2));

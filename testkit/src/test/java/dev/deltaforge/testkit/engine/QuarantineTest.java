@@ -349,6 +349,25 @@ class QuarantineTest {
   }
 
   @Test
+  void aFullRunQuarantinesForItsHeapOnlyWhatWasNeverMapped() {
+    onMap =
+        item -> {
+          if (item.id() == 3) {
+            throw new OutOfMemoryError("Java heap space");
+          }
+          return item;
+        };
+    Engine engine = engineWithLimit(1);
+
+    assertThatThrownBy(() -> engine.run(driver.job(), Mode.FULL))
+        .hasMessageContaining("was mapped before");
+    assertThat(store.accepted()).isEqualTo(1);
+
+    upsert(3, 4, 2);
+    assertThat(engine.run(driver.job(), Mode.FULL).quarantinedRecords()).isEqualTo(1);
+  }
+
+  @Test
   void aRunThatFailsLeavesItsSuspectsToTheNext() {
     AtomicLong deaths = new AtomicLong();
     onMap =

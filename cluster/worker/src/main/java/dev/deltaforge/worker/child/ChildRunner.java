@@ -86,6 +86,7 @@ public final class ChildRunner implements Runner {
             JobName.of(job),
             isCached,
             isBackground,
+            /* isResident= */ false,
             recordBudget,
             FaultInjection.NONE,
             storage.route());

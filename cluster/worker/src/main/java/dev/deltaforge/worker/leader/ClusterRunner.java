@@ -213,7 +213,13 @@ public final class ClusterRunner implements Runner {
     }
     var work =
         new Messages.Work(
-            name, true, false, settings.recordBudget(), settings.faults(), store.storage().route());
+            name,
+            true,
+            false,
+            /* isResident= */ true,
+            settings.recordBudget(),
+            settings.faults(),
+            store.storage().route());
     Crew crew = pool.crewOf(now.pairs(), placement::listed, shards, settings.gridAbove());
     var workflow =
         new WorkerWorkflow(

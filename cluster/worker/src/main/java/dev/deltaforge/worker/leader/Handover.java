@@ -4,6 +4,7 @@ import dev.deltaforge.engine.slice.SliceSizes;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.NoExecutorException;
+import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.engine.watch.OutOfHeapException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
@@ -132,6 +133,10 @@ final class Handover {
   private static boolean isLackOfMemory(Throwable failure) {
     return failure instanceof OutOfMemoryError
         || failure instanceof OutOfHeapException
+        // Direct memory is limited to the heap's size.
+        || (failure instanceof DeltaForgeException known
+            && known.code() == ErrorCode.USER_CODE
+            && Heap.isFaultOfJvm(known))
         || (failure instanceof PoisonRecordException poison
             && has(poison, FailedRecord.Cause.HEAP));
   }

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.task.AttemptLog;
 import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.watch.SupersededException;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.engine.watch.TaskSupervisor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -142,7 +143,21 @@ final class HostedWorkflow {
         throw new CancellationException("Another task has failed.");
       }
       output = blocks.newOutput(order.attempt());
-      return order.task().run(this);
+      try {
+        Serializable result = order.task().run(this);
+        checkHadMemory();
+        return result;
+      } catch (PoisonRecordException e) {
+        checkHadMemory();
+        throw e;
+      }
+    }
+
+    /** What a job makes of an error that it has caught counts only with the heap of its build. */
+    private void checkHadMemory() {
+      if (work.isResident() && TaskMonitor.current().ranOutOfMemory()) {
+        throw new OutOfMemoryError("The job has caught a lack of memory.");
+      }
     }
 
     private void inject(FaultInjection.Moment moment) {

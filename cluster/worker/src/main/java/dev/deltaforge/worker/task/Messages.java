@@ -27,18 +27,20 @@ public final class Messages {
    * What all attempts of a workflow share.
    *
    * @param isCached whether they may read copies of the store's files
+   * @param isResident whether Spark, which may have more memory, would take them over
    * @param route the leader's {@linkplain dev.deltaforge.store.io.Storage#route way to the storage}
    */
   public record Work(
       JobName job,
       boolean isCached,
       boolean isBackground,
+      boolean isResident,
       Duration recordBudget,
       FaultInjection faults,
       String route)
       implements Serializable {
     public Work inBackground() {
-      return new Work(job, isCached, true, recordBudget, faults, route);
+      return new Work(job, isCached, true, isResident, recordBudget, faults, route);
     }
   }
 

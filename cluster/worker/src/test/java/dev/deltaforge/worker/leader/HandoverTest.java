@@ -27,6 +27,8 @@ class HandoverTest {
     return Stream.of(
         poison(Cause.HEAP),
         new OutOfHeapException("sum", "k", null),
+        new DeltaForgeException(
+            ErrorCode.USER_CODE, "Too much direct memory", new OutOfMemoryError("buffer memory")),
         new NoExecutorException("No worker answers."),
         new DeltaForgeException(ErrorCode.UNAVAILABLE, "A task lost two workers."));
   }

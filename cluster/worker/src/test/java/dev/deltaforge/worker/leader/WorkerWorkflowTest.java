@@ -11,6 +11,7 @@ import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.engine.watch.JobHooks;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Storage;
@@ -52,6 +53,7 @@ class WorkerWorkflowTest {
           new JobName("", "job", "", null, null, List.of(), List.of(), List.of()),
           true,
           false,
+          true,
           Duration.ofSeconds(20),
           FaultInjection.NONE,
           "");
@@ -194,7 +196,7 @@ class WorkerWorkflowTest {
   @Test
   void injectedFailuresStrikeRetriesToo() {
     var failing = new FaultInjection(1, 0);
-    var work = new Messages.Work(WORK.job(), true, false, WORK.recordBudget(), failing, "");
+    var work = new Messages.Work(WORK.job(), true, false, true, WORK.recordBudget(), failing, "");
 
     try (Workflow workflow = open(work)) {
       assertThatThrownBy(() -> run(workflow, 0, 0)).hasMessageContaining("on purpose");
@@ -216,6 +218,15 @@ class WorkerWorkflowTest {
     }
 
     assertThat(failuresLeft).hasNegativeValue();
+  }
+
+  @Test
+  void aLackOfMemoryThatTheJobHasCaughtFailsTheTask() {
+    during = (task, context) -> JobHooks.caught(new OutOfMemoryError("Java heap space"));
+
+    try (Workflow workflow = open()) {
+      assertThatThrownBy(() -> run(workflow, 0, 0)).isInstanceOf(OutOfMemoryError.class);
+    }
   }
 
   @Test

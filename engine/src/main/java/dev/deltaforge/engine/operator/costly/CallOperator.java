@@ -9,6 +9,7 @@ import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.ZSetCursor;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Saves an answer for each arriving value that has none. It receives rows of a key and its value,
@@ -33,8 +34,8 @@ public record CallOperator<V, A>(String name, CostlyMap<V, A> map, String answer
    * The tasks of a wave share the map's concurrency, which bounds a cluster's calls without a lock.
    */
   @Override
-  public int mostTasksAtOnce() {
-    return map.limits().concurrency();
+  public Map<String, Integer> callLimits() {
+    return Map.of(map.name(), map.limits().concurrency());
   }
 
   @Override

@@ -41,6 +41,14 @@ public record ClockSetbacks(Instant last, List<Instant> ahead, Instant caughtUp)
     return hasSlowPin ? Optional.of(previous) : Optional.empty();
   }
 
+  /** Returns the last version's time, if both {@code now} and the last pin's are well before it. */
+  public static Optional<Instant> behindLastVersion(StoreLogs logs, Instant now) {
+    return logs.versions()
+        .lastWrittenAt()
+        .filter(last -> isWellBefore(now, last))
+        .filter(last -> isWellBefore(logs.retentionState().writtenAt().orElse(last), last));
+  }
+
   /** Returns the time from which the age of something counts, given its own. */
   public Instant dating(Instant own) {
     return caughtUp.isAfter(own) ? caughtUp : own;
