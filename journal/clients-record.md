@@ -34,7 +34,7 @@ If versions stop for two minutes, every JVM writes its threads to its log.
 | `changes` leads from one version to another | HTTP | a follower of each table, against the model |
 | The greatest order value wins, also over a delete | [batches](../docs/guides/batches.md) | in the model |
 | A kept record was sent, and differs from the last only in noise | noise | the input, exported every 30 s and at the end |
-| Exact lines replace the kept records | noise | none counts as noise, and no kept record is older than its key's last one |
+| Exact lines replace the kept records | noise | none counts as noise, and no kept record is older than its key's last one; a dated batch is refused just if the model has a line of it lose, and then comes again without dates |
 | Another function of the input needs `--reread` | noise | each deployment first tries without |
 | Rollbacks and quarantines do what they say, and noise ends a quarantine | [reliability](../docs/internals/reliability.md) | in the model |
 | No one record stops the maps, and a quarantine affects only its revision | reliability | the model leaves out poison, and nothing else |

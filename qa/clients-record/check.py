@@ -38,8 +38,11 @@ class Check:
         self.log = self.events["log"][-1]["batches"]
         for batch in self.events["log"][-1]["quarantines"]:
             self.batches.setdefault(batch, {"does": "quarantine of poison"})
+        self.refused_redactions = {it["id"]: it for it in self.events["refused"]
+                                   if self.batches[it["id"]]["does"] == "exact" and it["status"] == 400}
         self.without_batch, self.since = without_batch, since
-        for part in (self._batches, self._order, self._contents, self._service, self._deployments, self._upkeep):
+        for part in (self._batches, self._order, self._contents, self._redactions, self._service, self._deployments,
+                     self._upkeep):
             part()
 
     def report(self) -> str:
@@ -74,7 +77,9 @@ class Check:
         for it in self.events["refused"]:
             self._hold("a refused batch never counts", it["status"] in PASSING or it["id"] not in places, it)
         for batch, it in self.batches.items():
-            self._hold("just the bad batches are refused", (it["does"] == "bad") == (batch not in places), batch)
+            is_refused = it["does"] == "bad" or batch in self.refused_redactions
+            self._hold("just the bad batches and late redactions are refused", is_refused == (batch not in places),
+                       batch)
         for it in self.events["reused"]:
             self._hold("an id takes no other lines, even if they differ only in noise", it["status"] == 409, it)
 
@@ -94,7 +99,8 @@ class Check:
         for it in self.events["run"]:
             self._hold("a run publishes all earlier batches", it["input_version"] >= accepted(it), it)
 
-    def _inputs(self) -> Iterator[tuple[int, model.Input]]:
+    def _inputs(self, after_batch: Callable[[int, model.Input], None] = lambda place, records: None
+                ) -> Iterator[tuple[int, model.Input]]:
         """Plays the log, and yields each version's number with its input."""
         targets = {it["to"] for it in self.batches.values() if it["does"] == "rollback"}
         saved: dict[int, model.Input] = {}
@@ -109,6 +115,7 @@ class Check:
                     records[batch["url"]] = records[batch["url"]]._replace(is_quarantined=True)
                 elif name != self.without_batch:
                     model.apply(records, batch.get("lines", []), place if batch["does"] == "exact" else 0)
+                after_batch(place, records)
             played = version["input_version"]
             if number in targets:
                 saved[number] = dict(records)
@@ -156,6 +163,30 @@ class Check:
             if places and url in live and records[url].redacted_in:
                 self._hold("no kept record is older than an exact line", places[-1] >= records[url].redacted_in,
                            (url, page, input_version))
+
+    def _redactions(self) -> None:
+        """A refusal needs a line that would lose at some place in the log where the batch could have come."""
+        accepted = highest_before(self.events["accepted"], "input_version")
+        exact = {place: self.batches[name] for place, name, _ in self.log if self.batches[name]["does"] == "exact"}
+        unexplained = {}
+        for name, refusal in self.refused_redactions.items():
+            later = [place for place, other, _ in self.log if self.batches[other].get("ended", 0) > refusal["ended"]]
+            first = accepted({"began": self.batches[name]["ended"]})
+            unexplained[name] = range(first, min(later, default=len(self.log) + 1))
+
+        def judge(place: int, records: model.Input) -> None:
+            for name, places in list(unexplained.items()):
+                if place in places and model.losing(records, self.batches[name]["lines"]):
+                    del unexplained[name]
+            if batch := exact.get(place + 1):
+                lost = [it for it in model.losing(records, batch["lines"]) if it[2] != records[it[0]].content]
+                self._hold("an accepted exact line does not lose to another record", not lost, (batch["id"], lost))
+        for _ in self._inputs(judge):
+            pass
+        for name, refusal in self.refused_redactions.items():
+            self._hold("an exact batch is refused only if a line would lose",
+                       name not in unexplained and "later line or fetch" in refusal["answer"], refusal)
+        self._hold("dated exact lines are accepted", any(it["lines"][0][1] is not None for it in exact.values()))
 
     def _service(self) -> None:
         for it in self.events["failure"]:

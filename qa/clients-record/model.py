@@ -8,11 +8,12 @@ from typing import Any, NamedTuple
 FAR = 6
 TABLES = ("texts", "links", "terms", "ranks", "hops")
 Row = tuple[Any, ...]
+Line = tuple[str, int | None, str | None, int]
 
 
 class Record(NamedTuple):
     """A key's winning line. `content` is its page without the noise, or None for a delete.
-    `redacted_in` is the place in the log of the key's last exact line that won, or 0."""
+    `redacted_in` is the place in the log of the key's last exact line that won or met a record, or 0."""
     at: int
     content: str | None
     redacted_in: int
@@ -27,7 +28,16 @@ def digest(rows: Iterable[Row]) -> int:
     return sum(int.from_bytes(hashlib.blake2b(json.dumps(row).encode(), digest_size=8).digest()) for row in rows)
 
 
-def apply(records: Input, lines: Iterable[tuple[str, int | None, str | None, int]], redacted_in: int) -> None:
+def losing(records: Input, lines: list[Line]) -> list[Line]:
+    """Returns the lines of the keys that have a record which none of these lines would replace."""
+    winners = {url for url, at, _, _ in lines
+               if url not in records or records[url].content is None or at is None or at >= records[url].at}
+    return [line for line in lines if line[0] not in winners]
+
+
+def apply(records: Input, lines: list[Line], redacted_in: int) -> None:
+    for url, *_ in losing(records, lines) if redacted_in else []:
+        records[url] = records[url]._replace(redacted_in=redacted_in)
     for url, at, content, _ in lines:
         before = records.get(url, Record(0, None, 0))
         at = before.at if at is None else at

@@ -26,7 +26,7 @@ class Load:
         clients: list[tuple[Callable[[], object], float]] = [
             *[(lambda: writers.submit(writers.some(150)), 1)] * 3,
             (lambda: writers.submit(writers.some(3)), 0.7),
-            (lambda: writers.submit(writers.some(150), "exact"), 5),
+            (writers.redact, 5),
             (writers.submit_staged, 2),
             (writers.poison, 20),
             (lambda: writers.cancel(readers.newest_version), 45),

@@ -49,6 +49,8 @@ class Writers:
         self.dice = random.Random(seed)
         self.newest_accepted = 0
         self._ids = itertools.count(1)
+        self._redactions = itertools.count()
+        self._refused: set[str] = set()
         self._last: dict[str, Line] = {}
         self._takers: list[str] = []
         self._prefix = DEPLOYMENTS[0][1]
@@ -81,19 +83,26 @@ class Writers:
             self._takers = [url.removeprefix("http://") for url in reply.json()["urls"]]
 
     def submit(self, lines: list[Line], does: str = "lines") -> str:
-        """One batch in five goes to two processes at once. A redaction has no order value, so it cannot lose."""
-        lines = [it._replace(at=None) for it in lines] if does == "exact" else lines
+        """One batch in five goes to two processes at once."""
         batch = self._announce(does, lines=lines)
         body, headers = body_of(lines), {"DeltaForge-Exact": "true"} if does == "exact" else {}
 
         def put() -> None:
             self._answered(batch, self.calls.insist("PUT", f"/inputs/pages/batches/{batch}", body, to=self._taker(),
-                                                    headers=headers))
+                                                    headers=headers, expected=(400,) if does == "exact" else ()))
         twin = threading.Thread(target=put if self.dice.random() < 0.2 else None)
         twin.start()
         put()
         twin.join()
         return batch
+
+    def redact(self) -> None:
+        """Sends dated exact lines, by turns with and without late ones. If they are refused, it drops their dates."""
+        lines = self.some(150)
+        if next(self._redactions) % 2:
+            lines = [it._replace(at=int(time.monotonic() / 5)) for it in lines]
+        if self.submit(lines, "exact") in self._refused:
+            self.submit([it._replace(at=None) for it in lines], "exact")
 
     def submit_staged(self) -> None:
         """Rivals change its keys between the reading of its files and their acceptance."""
@@ -200,7 +209,8 @@ class Writers:
 
     def _answered(self, batch: str, reply: Reply) -> None:
         if reply.status != 200:
-            return self.calls.note("refused", reply, id=batch, status=reply.status)
+            self._refused.add(batch)
+            return self.calls.note("refused", reply, id=batch, status=reply.status, answer=reply.body[:900].decode())
         answer = reply.json()
         self.newest_accepted = max(self.newest_accepted, answer["input_version"])
         self.calls.note("accepted", reply, id=batch, input_version=answer["input_version"],
