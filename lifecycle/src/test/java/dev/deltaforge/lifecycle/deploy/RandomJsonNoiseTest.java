@@ -15,9 +15,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +36,7 @@ class RandomJsonNoiseTest {
   private final Map<String, Page> pages = new TreeMap<>();
   private final Map<Long, Map<String, Page>> byInputVersion = new HashMap<>();
   private final List<String> steps = new ArrayList<>();
+  private final Set<String> deletedSincePublishing = new HashSet<>();
   private NoisyStore site;
   private Random random;
   private long noise;
@@ -71,7 +74,7 @@ class RandomJsonNoiseTest {
     int choice = random.nextInt(30);
     steps.add(choice + " " + host);
     if (choice < 12) {
-      send(changes(), take(host));
+      send(changes(), List.of(host));
     } else if (choice < 16 && pages.containsKey(host)) {
       site.quarantine(host);
       pages.put(host, pages.get(host).aside(true));
@@ -81,11 +84,12 @@ class RandomJsonNoiseTest {
     } else if (choice == 17) {
       site.send("{\"url\":\"http://%s/\",\"deleted\":true}\n".formatted(host));
       pages.remove(host);
+      deletedSincePublishing.add(host);
     } else if (choice == 18 || choice == 19) {
       List<String> sent = HOSTS.stream().filter(it -> it.equals(host) || mostly()).toList();
       pages.keySet().retainAll(sent);
       Kind kind = choice == 18 ? Kind.CONFIRMED_RESET : Kind.CONFIRMED_SNAPSHOT;
-      send(changes().withKind(kind), String.join("", sent.stream().map(this::take).toList()));
+      send(changes().withKind(kind), sent);
     } else if (choice == 20 || choice == 21) {
       long version = random.nextLong(1, site.store.head().number() + 1);
       steps.add("to " + version);
@@ -108,10 +112,15 @@ class RandomJsonNoiseTest {
     return line(host, html(sent.text, sent.token));
   }
 
-  private void send(Submission batch, String lines) {
+  /** Only noise for a record that a pending delete has removed may be refused. */
+  private void send(Submission batch, List<String> hosts) {
+    String lines = String.join("", hosts.stream().map(this::take).toList());
+    boolean mayHaveNoise = mostly();
     try {
-      noise += site.send(mostly() ? batch : batch.with(Noise.KEPT), lines).noise();
+      noise += site.send(mayHaveNoise ? batch : batch.with(Noise.KEPT), lines).noise();
     } catch (SendAgainException e) {
+      assertThat(mayHaveNoise).as("%s", steps).isTrue();
+      assertThat(hosts).as("%s", steps).containsAnyElementsOf(deletedSincePublishing);
       assertThat(e).hasMessageContaining("a delete");
       assertThat(site.send(batch, lines).noise()).isZero();
     }
@@ -119,6 +128,7 @@ class RandomJsonNoiseTest {
 
   private void publish() {
     List<String> table = site.published(mostly() ? Mode.INCREMENTAL : Mode.FULL);
+    deletedSincePublishing.clear();
     byInputVersion.put(site.store.accepted(), Map.copyOf(pages));
     assertThat(table)
         .as("%s", steps)

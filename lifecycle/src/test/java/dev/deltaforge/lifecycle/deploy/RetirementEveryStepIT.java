@@ -23,7 +23,8 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * A batch of a new schema version races with that version's retirement. Whatever happens, either
- * the batch is in the log and keeps its field, or it is not and the corrected job is accepted.
+ * the batch is in the log and keeps its field, or it is not and the corrected job is accepted. A
+ * cancellation lets the corrected job in either way.
  */
 @Tag("long")
 class RetirementEveryStepIT {
@@ -50,6 +52,12 @@ class RetirementEveryStepIT {
     POWER_LOSS,
     /** The other side does all its work, while this one waits. */
     PAUSE
+  }
+
+  /** The side that the fault strikes. */
+  enum Side {
+    BATCH,
+    RETIREMENT
   }
 
   /** The ways in which the version ends. */
@@ -82,11 +90,7 @@ class RetirementEveryStepIT {
   @EnumSource(Fault.class)
   void aFaultAtAnyStepOfTheBatch(Fault fault) {
     for (End end : End.values()) {
-      assertThat(
-              atEveryStep(
-                  fault,
-                  (site, staged) -> accept(site, staged),
-                  (site, staged) -> end.on(site.store)))
+      assertThat(atEveryStep(fault, Side.BATCH, end))
           .as("whether the batch got in")
           .containsExactlyInAnyOrder(true, false);
     }
@@ -96,11 +100,7 @@ class RetirementEveryStepIT {
   @EnumSource(Fault.class)
   void aFaultAtAnyStepOfTheRetirement(Fault fault) {
     for (End end : End.values()) {
-      assertThat(
-              atEveryStep(
-                  fault,
-                  (site, staged) -> end.on(site.store),
-                  (site, staged) -> accept(site, staged)))
+      assertThat(atEveryStep(fault, Side.RETIREMENT, end))
           .as("whether the batch got in")
           .contains(true);
     }
@@ -126,7 +126,7 @@ class RetirementEveryStepIT {
         for (Future<Boolean> writer : writers) {
           accepted += writer.get() ? 1 : 0;
         }
-        assertThat(checkAndCountBatches(disk)).isEqualTo(accepted);
+        assertThat(checkAndCountBatches(disk, end == End.CANCEL)).isEqualTo(accepted);
       }
     } finally {
       threads.shutdown();
@@ -134,14 +134,20 @@ class RetirementEveryStepIT {
   }
 
   /** Returns, of each history, whether the batch is in the log. */
-  private static Set<Boolean> atEveryStep(
-      Fault fault,
-      BiConsumer<ChangingStore, StagedBatch> struck,
-      BiConsumer<ChangingStore, StagedBatch> rival) {
+  private static Set<Boolean> atEveryStep(Fault fault, Side side, End end) {
     Set<Boolean> outcomes = new HashSet<>();
     for (int step = 0; ; step++) {
       Disk disk = start.fork(step);
       StagedBatch staged = stageOn(disk);
+      AtomicBoolean hasEnded = new AtomicBoolean();
+      Consumer<ChangingStore> batch = site -> accept(site, staged);
+      Consumer<ChangingStore> retirement =
+          site -> {
+            end.on(site.store);
+            hasEnded.set(true);
+          };
+      Consumer<ChangingStore> struck = side == Side.BATCH ? batch : retirement;
+      Consumer<ChangingStore> rival = side == Side.BATCH ? retirement : batch;
       FaultyStorage storage = disk.connect();
       Faults faults = storage.faults();
       try (ChangingStore victim = new ChangingStore(folder, Store.open(storage));
@@ -149,10 +155,9 @@ class RetirementEveryStepIT {
         switch (fault) {
           case FAILURE -> faults.failAt(step);
           case CRASH, POWER_LOSS -> faults.crashAt(step);
-          case PAUSE ->
-              faults.pauseAt(step, () -> unlessLoadingAJob(() -> rival.accept(other, staged)));
+          case PAUSE -> faults.pauseAt(step, () -> unlessLoadingAJob(() -> rival.accept(other)));
         }
-        struck.accept(victim, staged);
+        struck.accept(victim);
       } catch (Crash crash) {
         assertThat(fault).isIn(Fault.CRASH, Fault.POWER_LOSS);
       } catch (DeltaForgeException e) {
@@ -163,21 +168,36 @@ class RetirementEveryStepIT {
       }
       if (fault != Fault.PAUSE) {
         try (ChangingStore other = open(disk)) {
-          rival.accept(other, staged);
+          rival.accept(other);
         }
       }
-      outcomes.add(checkAndCountBatches(disk) > 0);
+      boolean isCancelled =
+          end == End.CANCEL
+              && (hasEnded.get() || (side == Side.RETIREMENT && !repeatCancels(disk.fork(step))));
+      outcomes.add(checkAndCountBatches(disk, isCancelled) > 0);
       if (faults.struck() == 0) {
         return outcomes;
       }
     }
   }
 
+  /**
+   * A cancellation that gave no answer may have happened, and only its repeat tells the operator.
+   * Returns whether that found the deployment still waiting. Afterwards it must be cancelled.
+   */
+  private static boolean repeatCancels(Disk disk) {
+    boolean wasWaiting;
+    try (Store store = Store.open(disk.connect())) {
+      wasWaiting = new Deployments(store).cancel(Long.MAX_VALUE);
+    }
+    checkAndCountBatches(disk, /* isCancelled= */ true);
+    return wasWaiting;
+  }
+
   /** Returns how many batches of the wrong job's version the log has. */
-  private static long checkAndCountBatches(Disk disk) {
+  private static long checkAndCountBatches(Disk disk, boolean isCancelled) {
     try (ChangingStore site = open(disk)) {
       long batches = site.store.contentsOf("rows", 0).filter(it -> it.endsWith("@1")).count();
-      boolean isCancelled = Schemas.in(site.store).changed().get("rows").abandoned().containsKey(1);
       assertThat(tryCorrectedJob(site.store)).isEqualTo(batches == 0 || isCancelled);
       assertThat(Schemas.in(site.store).changed().get("rows").has(1)).isEqualTo(batches > 0);
       if (batches > 0) {
