@@ -46,6 +46,15 @@ class RandomNoiseTest {
   /** How often the function has changed. */
   private int era;
 
+  /** How many snapshots and rollbacks there have been. Nothing else here removes a record. */
+  private int removals;
+
+  /** The newest version that a clean-up was allowed to take. */
+  private long expired;
+
+  /** The version that was the newest at the last clean-up. */
+  private long cleanedAt;
+
   private long noise;
   private final Map<String, Fetch> pages = new TreeMap<>();
   private final Map<Long, Map<String, Fetch>> byInputVersion = new HashMap<>();
@@ -89,7 +98,8 @@ class RandomNoiseTest {
     }
   }
 
-  private record Slow(Submission batch, Ingest.StagedBatch file, Fetch fetch) {}
+  private record Slow(
+      Submission batch, Ingest.StagedBatch file, Fetch fetch, int removals, long version) {}
 
   static LongStream seeds() {
     return LongStream.range(0, Integer.getInteger("seeds", 8));
@@ -128,7 +138,9 @@ class RandomNoiseTest {
     } else if (choice < 16) {
       Submission batch = changes();
       Fetch fetch = next(host);
-      slow.add(new Slow(batch, site.stage(batch, fetch.warc()), fetch));
+      slow.add(
+          new Slow(
+              batch, site.stage(batch, fetch.warc()), fetch, removals, site.store.head().number()));
     } else if (choice < 22 && !slow.isEmpty()) {
       accept(slow.remove(random.nextInt(slow.size())));
     } else if (choice < 26) {
@@ -140,17 +152,22 @@ class RandomNoiseTest {
       long version =
           random.nextLong(Math.max(1, site.store.kept().oldest()), site.store.head().number() + 1);
       site.store.rollBack("undo" + second++, version, true);
+      removals++;
       pages.putAll(byInputVersion.get(site.store.version(version).inputVersion()));
     } else if (choice == 31) {
       List<Fetch> all = HOSTS.stream().map(this::next).toList();
       var snapshot = Submission.fresh().withKind(Submission.Kind.CONFIRMED_SNAPSHOT);
       noise += site.send(snapshot, all.stream().map(Fetch::warc).collect(joining())).noise();
       all.forEach(this::take);
+      removals++;
     } else if (choice == 32) {
       changeFunction(host);
     } else {
       publish();
-      site.store.clean(random.nextInt(1, 5));
+      int keep = random.nextInt(1, 5);
+      cleanedAt = site.store.head().number();
+      expired = Math.max(expired, cleanedAt - keep);
+      site.store.clean(keep);
     }
   }
 
@@ -173,9 +190,22 @@ class RandomNoiseTest {
       noise += site.ingest.accept(upload.batch, List.of(upload.file)).noise();
       take(upload.fetch);
     } catch (SendAgainException e) {
-      assertThat(e)
-          .hasMessageFindingMatch(
-              (upload.fetch.era < era ? "changed the function|" : "") + "expired|may have removed");
+      List<String> causes = new ArrayList<>();
+      if (upload.fetch.era < era) {
+        causes.add("changed the function");
+      }
+      if (upload.removals < removals) {
+        causes.add("may have removed");
+      }
+      if (upload.version <= expired) {
+        // The batches that would show that nothing was removed may have gone with the version.
+        causes.addAll(List.of("expired", "may have removed"));
+      }
+      if (upload.version < cleanedAt) {
+        // A fault, which SlowNoiseTest shows. Remove this case with its fix.
+        causes.add("may have removed");
+      }
+      assertThat(causes).as(e.getMessage()).anyMatch(e.getMessage()::contains);
     }
   }
 

@@ -1,0 +1,52 @@
+package dev.deltaforge.lifecycle.deploy;
+
+import static dev.deltaforge.lifecycle.deploy.NoisyStore.changes;
+import static dev.deltaforge.lifecycle.deploy.NoisyStore.html;
+import static dev.deltaforge.lifecycle.deploy.NoisyStore.line;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.errors.SendAgainException;
+import dev.deltaforge.protocol.Submission;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Noise is staged, and another key is published before it is accepted. Nothing is removed. */
+class SlowNoiseTest {
+  @TempDir Path folder;
+
+  @Test
+  void isAcceptedAfterARun() throws IOException {
+    assertAcceptedAfter(site -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a published batch whose files clean-up has taken counts as removing every record",
+      withExceptions = SendAgainException.class)
+  void isAcceptedAfterACleanUpThatKeepsItsVersion() throws IOException {
+    assertAcceptedAfter(site -> site.store.clean(10));
+  }
+
+  private void assertAcceptedAfter(Consumer<NoisyStore> meanwhile) throws IOException {
+    try (var site = new NoisyStore(folder)) {
+      site.deploy(1);
+      site.send(line("one", html("a", "1")));
+      site.published();
+      assertThat(site.send(line("one", html("a", "2"))).noise()).isOne();
+      site.published();
+
+      Submission batch = changes();
+      var staged = site.stage(batch, line("one", html("a", "3")));
+      site.send(line("two", html("b", "1")));
+      site.published();
+      meanwhile.accept(site);
+
+      assertThat(site.ingest.accept(batch, List.of(staged)).noise()).isOne();
+    }
+  }
+}
