@@ -202,7 +202,7 @@ class RandomNoiseTest {
         causes.addAll(List.of("expired", "may have removed"));
       }
       if (upload.version < cleanedAt) {
-        // A fault, which SlowNoiseTest shows. Remove this case with its fix.
+        // The guard refuses once it has lost track of published batches. See SlowNoiseTest.
         causes.add("may have removed");
       }
       assertThat(causes).as(e.getMessage()).anyMatch(e.getMessage()::contains);

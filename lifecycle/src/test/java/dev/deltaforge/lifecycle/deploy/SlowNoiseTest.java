@@ -32,6 +32,28 @@ class SlowNoiseTest {
     assertAcceptedAfter(site -> site.store.clean(10));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "noise against a newer version makes the guard forget that nothing was removed",
+      withExceptions = SendAgainException.class)
+  void isAcceptedAfterAnEditAndNewerNoise() throws IOException {
+    assertAcceptedAfter(
+        site -> {
+          edit(site);
+          assertThat(site.send(line("two", html("b", "2"))).noise()).isOne();
+        });
+  }
+
+  @Test
+  void isAcceptedAfterAnEdit() throws IOException {
+    assertAcceptedAfter(SlowNoiseTest::edit);
+  }
+
+  private static void edit(NoisyStore site) {
+    site.send(line("one", html("edited", "1")));
+    site.published();
+  }
+
   private void assertAcceptedAfter(Consumer<NoisyStore> meanwhile) throws IOException {
     try (var site = new NoisyStore(folder)) {
       site.deploy(1);
