@@ -30,4 +30,4 @@ A first read that passes a gap after an election reads the topic again, and need
 
 - A retention that was briefly below the declared one leaves the same log as an overwritten value. Three cases of `KafkaSourceIT.aRetentionThatWasBelowTheDeclaredOneHidesNoTombstone…` show it. Where the input has only the topic's keys, [a census](kafka-tombstones.md) could see it, at the price of reading the whole topic.
 - A producer whose clock jumps ahead by half the retention looks like a pause of ours. If compaction also removes unread messages in that same read, the source needs a reload.
-- One message with a time far ahead ends the messages' evidence until that time.
+- One message with a time far ahead ends the messages' evidence until that time, which each quiet look puts off.

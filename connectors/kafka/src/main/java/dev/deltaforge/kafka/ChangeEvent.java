@@ -86,6 +86,11 @@ record ChangeEvent(
     return snapshot() == null || sourceText("snapshot").startsWith("last");
   }
 
+  /** Debezium calls the first row of its first table "first", even if that table has no other. */
+  boolean mayBeWholeSnapshot() throws IOException {
+    return sourceText("snapshot").equals("first");
+  }
+
   /** Returns an empty text for a field that is null or absent. */
   private String sourceText(String field) throws IOException {
     JsonSpan value = source == null ? null : source.fields().get(field);

@@ -56,7 +56,7 @@ final class ColumnHistory {
     List<String> changed =
         last.names.stream()
             .filter(name -> fields.stream().anyMatch(name::equalsIgnoreCase))
-            .filter(name -> hasChanged(name, old))
+            .filter(name -> hasChanged(name, old, /* isPostgres= */ change.row != null))
             .toList();
     String place = change.message.partition() + ":" + change.message.offset();
     List<String> vouched = new ArrayList<>(format.connector().alterations());
@@ -75,7 +75,8 @@ final class ColumnHistory {
     change.isAltered = !changed.isEmpty();
   }
 
-  private boolean hasChanged(String name, Layout old) {
+  /** PostgreSQL adds columns only at the end, so there even a new name overtakes no column. */
+  private boolean hasChanged(String name, Layout old, boolean isPostgres) {
     int was = old.names.indexOf(name);
     if (was < 0) {
       return false;
@@ -84,6 +85,7 @@ final class ColumnHistory {
     String oldType = old.types.get(was);
     String type = last.types.get(is);
     return (!oldType.isEmpty() && !type.isEmpty() && !oldType.equals(type))
+        || (isPostgres && is > was)
         || last.names.subList(0, is).stream().anyMatch(it -> old.names.indexOf(it) > was);
   }
 }

@@ -28,6 +28,9 @@ final class MessageChange {
   /** See {@link ChangeEvent#endsSnapshot}. */
   boolean endsSnapshot;
 
+  /** See {@link ChangeEvent#mayBeWholeSnapshot}. */
+  boolean mayBeWholeSnapshot;
+
   /** Whether the operator has had it left out. */
   boolean isSkipped;
 

@@ -103,6 +103,7 @@ final class MessageConverter {
     }
     ChangeEvent event = ChangeEvent.of(value);
     change.endsSnapshot = event.endsSnapshot();
+    change.mayBeWholeSnapshot = event.mayBeWholeSnapshot();
     switch (event.operation()) {
       case "c", "r", "u" -> upsert(event, change);
       case "d" -> delete(event, change);

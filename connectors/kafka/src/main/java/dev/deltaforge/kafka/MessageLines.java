@@ -114,16 +114,21 @@ final class MessageLines implements FileSource {
       Intake intake, BatchMarks marks, Shape.Struct fields, Offsets from, boolean hasGap) {
     boolean wasLost = intake.rewind().filter(Intake.Rewind::wasLost).isPresent();
     long heldMarks =
-        intake
-            .rewind()
-            .map(it -> from.sum() - from.reachedBy(wasLost ? Map.of() : it.left()).sum())
-            .orElse(0L);
+        intake.rewind().isEmpty()
+            ? 0
+            : wasLost ? from.sum() : RowHistory.unjudgedBefore(from, committedMarks(intake));
     return new RowHistory(
         marks,
         fields.names(),
         from,
         /* startsOver= */ wasLost && intake.position().isEmpty(),
         /* isComplete= */ !hasGap && heldMarks < MOST_HELD_MARKS);
+  }
+
+  /** Leaves out the marks that a replay or reload holds. */
+  private static BatchMarks committedMarks(Intake intake) {
+    return new BatchMarks(
+        key -> intake.markHistory(key).stream().map(it -> it.value()).reduce((old, next) -> next));
   }
 
   /** Returns the changes for each file, which are converted side by side. */

@@ -8,7 +8,8 @@ package dev.deltaforge.kafka;
  * @param lsn grows with each change of a key, and is the same in a repeated event
  * @param transaction is 0 if unknown
  * @param millis when the change was committed, or when a snapshot read the row
- * @param mayBeFiller whether the key looks like what Debezium sends for columns that it lacks
+ * @param mayBeFiller whether the key looks like what Debezium sends for columns that it lacks, and
+ *     the old row does not show the full identity
  */
 record RowEvent(
     String key,

@@ -68,7 +68,7 @@ final class RowEvents {
         event.sourceNumber("lsn"),
         event.sourceNumber("txId"),
         isSnapshot ? event.sentMillis() : event.sourceNumber("ts_ms"),
-        mayBeFiller);
+        mayBeFiller && event.mayOmitLargeValues(/* changesKey= */ false));
   }
 
   /** A column that is missing counts as null. */

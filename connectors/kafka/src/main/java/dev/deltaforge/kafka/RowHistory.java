@@ -61,10 +61,7 @@ final class RowHistory {
     proof = new SnapshotProof(marks);
     this.fields = fields.stream().sorted().toList();
     this.isComplete = isComplete;
-    State saved =
-        marks.has(STATE)
-            ? marks.read(STATE, State.class)
-            : new State(0, false, List.of(), Map.of());
+    State saved = stateIn(marks);
     boolean goesOn = !startsOver && from.isInTopicOf(saved.judged);
     Offsets reached = from.reachedBy(goesOn ? saved.judged : Map.of());
     judged = reached.notBefore(from);
@@ -74,6 +71,12 @@ final class RowHistory {
       forget();
       hasAllKeys = judged.sum() == 0;
     }
+  }
+
+  /** Counts the offsets before these that are new to the marks, as all are after an upgrade. */
+  static long unjudgedBefore(Offsets offsets, BatchMarks marks) {
+    Offsets judged = offsets.reachedBy(stateIn(marks).judged);
+    return offsets.notBefore(judged).sum() - judged.sum();
   }
 
   /** Looks up the marks in the order of their keys, which costs least. */
@@ -90,7 +93,7 @@ final class RowHistory {
   /** Returns whether it will show that the later snapshot of this event has missed no delete. */
   boolean beginsProof(MessageChange change) {
     if (isNew(change) && isComplete && hasAllKeys && change.row != null) {
-      proof.begin(change.snapshot);
+      proof.begin(change.snapshot, change.mayBeWholeSnapshot);
     }
     return proof.hasBegun(change.snapshot);
   }
@@ -144,6 +147,12 @@ final class RowHistory {
     proof.finish(settings);
     var state = new State(generation, hasAllKeys, fields, reached.position());
     marks.put(STATE, Json.WIRE.tree(state).toString());
+  }
+
+  private static State stateIn(BatchMarks marks) {
+    return marks.has(STATE)
+        ? marks.read(STATE, State.class)
+        : new State(0, false, List.of(), Map.of());
   }
 
   private boolean isNew(MessageChange change) {

@@ -22,6 +22,8 @@ final class SnapshotProof {
   private long rows;
   private long unseenRows;
   private boolean hasEnded;
+  private boolean mayHaveOneRow;
+  private long eventsSinceBegin;
 
   record State(String snapshot, long round, long rows, long unseenRows) {}
 
@@ -38,7 +40,10 @@ final class SnapshotProof {
     return round;
   }
 
-  void begin(String name) {
+  /** A snapshot that {@code mayHaveOneRow} has ended, unless the batch brings another event. */
+  void begin(String name, boolean mayHaveOneRow) {
+    this.mayHaveOneRow = mayHaveOneRow;
+    eventsSinceBegin = 0;
     snapshot = name;
     round++;
     unseenRows = rows;
@@ -52,6 +57,7 @@ final class SnapshotProof {
 
   /** Counts an event. {@code oldRound} is that of its key's row, or -1 if the key had none. */
   void count(RowEvent event, long oldRound) {
+    eventsSinceBegin++;
     rows += (event.after().equals(RowEvent.NO_ROW) ? 0 : 1) - (oldRound < 0 ? 0 : 1);
     if (oldRound >= 0 && oldRound < round && unseenRows > 0) {
       unseenRows--;
@@ -72,7 +78,7 @@ final class SnapshotProof {
   void finish(ConnectorSettings settings) {
     if (settings.snapshots().contains(snapshot)) {
       unseenRows = 0;
-    } else if (hasEnded && unseenRows > 0) {
+    } else if (unseenRows > 0 && (hasEnded || (mayHaveOneRow && eventsSinceBegin == 1))) {
       throw new DeltaForgeException(
           ErrorCode.BAD_INPUT,
           """

@@ -110,7 +110,7 @@ final class TombstoneGuard {
                 : saved.isMirror());
     mayLackStart = !format.isDebezium() && (isNew || saved.mayLackStart());
     caughtUpMillis = isFresh ? startMillis : start.caughtUpMillis;
-    newestMillis = saved.newestMillis();
+    newestMillis = keepingLead(saved.newestMillis(), saved.caughtUpMillis(), start.caughtUpMillis);
     hasStrays =
         saved.hasStrays() || (PositionEvidence.in(left).hasStrays() && topic.isThatOf(left));
     retentionMillis = startRetentionMillis;
@@ -225,8 +225,11 @@ final class TombstoneGuard {
   /** Says that the source has all that the topic had when this read began. */
   void caughtUp() {
     hasCaughtUp = true;
+    newestMillis =
+        newestReadMillis == 0
+            ? keepingLead(newestMillis, caughtUpMillis, startMillis)
+            : Math.max(newestMillis, newestReadMillis);
     caughtUpMillis = startMillis;
-    newestMillis = Math.max(newestMillis, newestReadMillis);
     retentionMillis = startRetentionMillis;
   }
 
@@ -299,6 +302,11 @@ final class TombstoneGuard {
     return !isFresh
         && !isFirst
         && newestReadMillis - Math.max(caughtUpMillis, newestMillis) > retentionMillis / 2;
+  }
+
+  /** While a topic is quiet, a producer's fast clock stays as far ahead of ours as it was. */
+  private static long keepingLead(long newestMillis, long quietFrom, long quietUntil) {
+    return newestMillis + (newestMillis > quietFrom ? Math.max(0, quietUntil - quietFrom) : 0);
   }
 
   private static String lagOfMessages() {

@@ -1,6 +1,7 @@
 package dev.deltaforge.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
@@ -24,6 +25,7 @@ class RowHistoryTest {
   private final Map<String, String> saved = new HashMap<>();
   private String type = "int64";
   private String snapshot = "true";
+  private boolean isNullable;
   private boolean hasGap;
   private long offset;
 
@@ -42,6 +44,13 @@ class RowHistoryTest {
   void aDeleteOfAKeyThatDebeziumHasMadeUpStops() {
     send("r", 10, 1, null, "'n':1");
     assertThatThrownBy(() -> send("d", 11, 0, "'n':1", null)).hasMessageContaining(OLD_ROW);
+  }
+
+  @Test
+  void aNullableColumnsOldValueShowsThatAKeyIsNotMadeUp() {
+    isNullable = true;
+    assertThatThrownBy(() -> send("d", 11, 0, "'n':null", null)).hasMessageContaining(OLD_ROW);
+    send("d", 11, 0, "'n':1", null);
   }
 
   @Test
@@ -92,6 +101,24 @@ class RowHistoryTest {
   }
 
   @Test
+  void aSnapshotsFirstRowMayBeItsOnlyOne() {
+    send("r", 10, 1, null, "'n':1");
+    snapshot = "first";
+    send("r", 20, 1, null, "'n':2");
+    send("c", 21, 2, null, "'n':1");
+    assertThatThrownBy(() -> send("r", 30, 1, null, "'n':2"))
+        .hasMessageContainingAll("not shown 1 of", "snapshots=30");
+  }
+
+  @Test
+  void aColumnThatTakesTheNameOfTheLastOneIsAnotherColumn() {
+    send("c", 1, 1, null, "'a':1,'n':1");
+    send("c", 2, 2, null, "'b':1,'n':1");
+    assertThatThrownBy(() -> send("c", 3, 3, null, "'b':1,'cents':1,'n':0"))
+        .hasMessageContainingAll("[n]", "altered=0:2");
+  }
+
+  @Test
   void eventsThatWentUnseenAreNoEvidence() {
     send("c", 1, 1, null, "'n':1");
     hasGap = true;
@@ -116,6 +143,17 @@ class RowHistoryTest {
   }
 
   @Test
+  void aReloadMarksAllOffsetsThatWereNotJudged() {
+    var marks = new BatchMarks(key -> Optional.ofNullable(saved.get(key)));
+    assertThat(RowHistory.unjudgedBefore(at(7), marks)).isEqualTo(7);
+    send("c", 1, 1, null, "'n':1");
+    send("c", 2, 2, null, "'n':1");
+    marks = new BatchMarks(key -> Optional.ofNullable(saved.get(key)));
+    assertThat(RowHistory.unjudgedBefore(at(7), marks)).isEqualTo(5);
+    assertThat(RowHistory.unjudgedBefore(at(1), marks)).isZero();
+  }
+
+  @Test
   void onlyADeclaredColumnMustKeepItsTypeAndPlace() {
     send("c", 1, 1, null, "'a':1,'n':1,'b':1");
     send("c", 2, 2, null, "'n':1,'b':1,'a':1,'c':1");
@@ -132,9 +170,10 @@ class RowHistoryTest {
   private void send(String op, long lsn, long id, String before, String after) {
     String value =
         """
-        {'schema':{'type':'struct','fields':[{'field':'after','type':'struct','fields':[{'field':'n','type':'%s'}]}]},
+        {'schema':{'type':'struct','fields':[{'field':'after','type':'struct','fields':[{'field':'n','type':'%s'}]},
+          {'field':'before','type':'struct','fields':[{'field':'n','type':'%1$s','optional':%7$s}]}]},
          'payload':{'op':'%s','before':%s,'after':%s,'source':{'connector':'postgresql','lsn':%d,'txId':%5$d,'ts_ms':1,'snapshot':'%s'}}}"""
-            .formatted(type, op, rowOf(id, before), rowOf(id, after), lsn, snapshot);
+            .formatted(type, op, rowOf(id, before), rowOf(id, after), lsn, snapshot, isNullable);
     var message =
         new ConsumerRecord<>(
             "t", 0, offset, ("" + id).getBytes(UTF_8), value.replace('\'', '"').getBytes(UTF_8));

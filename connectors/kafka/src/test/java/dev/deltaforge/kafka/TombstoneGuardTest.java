@@ -122,6 +122,19 @@ class TombstoneGuardTest implements TombstoneGuard.Log {
   }
 
   @Test
+  void aProducerStaysAheadWhileTheTopicIsQuiet() throws Exception {
+    caughtUpAt(now - DAY);
+    position.put("newest", "" + now);
+    TombstoneGuard look = readAt(now);
+    look.caughtUp();
+    position.putAll(look.notes().addedTo(position));
+
+    pass(readAt(now), now + DAY);
+    assertThatThrownBy(() -> pass(readAt(now), now + 2 * DAY))
+        .hasMessageContaining("messages' times");
+  }
+
+  @Test
   void aStopRemembersTheRetentionThatCausedIt() {
     caughtUpAt(now - 60_000);
     retention = 100;
