@@ -18,6 +18,9 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: Iceberg's `grace` trusts one clock.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
 - Read: the record budget does not stop a constructor that loops only when it is read back.
+- Read: if the live job and a build share a map with `concurrency(1)`, ticks wait for the build's whole task. A stopped `RetryingCaller` may make one call without a permit.
+- Read: an expired topic of several partitions, which another partitioner than Java's wrote, asks for consent before its first read.
+- Read: a delete before an incremental snapshot still stops a Debezium source, if the events have no schema or the old row no nullable value.
 - Read: a revoked restore can leave a stale `.next-logs`.
 - Seen: after a loss of power, clean-up kept old versions for six minutes. A dead process's lease would explain it.
 
@@ -25,6 +28,11 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 Suspected losses and wrong answers come first.
 
+- Seen: Debezium sends a two-dimensional `text[]` as `[Ljava.lang.String;@…`.
+- Read: `Gaps` may ask a new, uncompacted Kafka leader about an old leader's gap, and miss a tombstone.
+- Read: any `skip` resets the check of Debezium's columns, which hides an `ALTER` beside it. A return to an earlier layout of columns passes unchecked.
+- Read: the Debezium source's unsalted hashes of rows may outlast an erasure.
+- Read: a costly function that swallows an `OutOfMemoryError` may save its fallback for good.
 - Read: a lake file that is overwritten by an equally large one, before the source has read its drop, has the wrong keys deleted.
 - Read: a host in punycode that redirects to its own spelling with `ß` counts as moved, and loses its page.
 - Read: a SQL job of 0.4.0 with a narrowed `DECIMAL` is not stopped, since only views are compared.

@@ -61,6 +61,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A bucket's folder named `input` was taken for a store's](a-buckets-folder-named-input-is-taken-for-a-stores.md)
 - [A build doubled the calls that a costly map made at once](a-build-doubles-the-calls-of-a-costly-map.md)
 - [A build that lost its jump kept folders far ahead](a-branch-that-lost-its-jump-keeps-folders-far-ahead.md)
+- [A build's costly map stopped the live job's versions](a-builds-costly-map-stops-the-live-jobs-versions.md)
 - [A busy server committed to the store that took its path](a-busy-server-commits-to-the-store-that-took-its-path.md)
 - [A busy server never accepted a large recrawl](a-large-recrawl-with-revisits-is-never-accepted-by-a-busy-server.md)
 - [A busy server never quarantined a record that exhausted the heap](a-busy-server-never-quarantines-a-record-that-exhausts-the-heap.md)
@@ -115,6 +116,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A cluster could not start in a folder with an accent](a-cluster-cannot-start-in-a-folder-with-an-accent.md)
 - [A cluster of three workers stopped when one was lost](a-cluster-of-three-workers-stops-when-one-is-lost.md)
 - [A column in a file overrode its partition's value](a-column-in-a-file-overrides-its-partition-value.md)
+- [A column that replaced a renamed one kept its old values](a-column-that-replaces-a-renamed-one-keeps-old-values.md)
 - [A comma bound as tightly as a join](a-comma-bound-as-tightly-as-a-join.md)
 - [A command gave up on a restarting server](command-gives-up-on-a-restarting-server.md)
 - [A compaction brought back what a lake source had skipped](a-compaction-brings-back-what-a-lake-source-skipped.md)
@@ -161,6 +163,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A declared `TZ` is accepted and ignored](a-declared-tz-is-accepted-and-ignored.md)
 - [A deep function before an overflowing chain got a sound record blamed](a-deep-function-before-an-overflowing-chain-blames-a-sound-record.md)
 - [A default pipeline showed a late tombstone](a-default-pipeline-showed-a-late-tombstone.md)
+- [A delete before an incremental snapshot stopped a sound source](a-delete-before-an-incremental-snapshot-stops-a-source.md)
 - [A delete marker in another letter case was ignored without a word](a-marker-in-another-case-is-ignored-without-a-word.md)
 - [A delete missed a row in a PostgreSQL partition](a-delete-misses-a-row-in-a-postgres-partition.md)
 - [A delete removed the wrong row under another replica identity](debezium-deletes-the-wrong-row-under-another-replica-identity.md)
@@ -185,6 +188,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A failed replay takes away the choice to skip](a-failed-replay-takes-away-the-choice-to-skip.md)
 - [A failed scratch disk flooded the lasting disks with logs](a-failed-scratch-disk-floods-the-lasting-disks-with-logs.md)
 - [A failure printed a record's control characters](a-failure-prints-a-records-control-characters-on-the-terminal.md)
+- [A fast producer stopped a quiet topic's source for good](a-fast-producer-stops-a-quiet-kafka-source.md)
 - [A field behind a clamping accessor changed in a join](a-field-behind-a-clamping-accessor-changes-in-a-join.md)
 - [A field that is deployed with the upgrade is never filled in](a-field-deployed-with-the-upgrade-is-never-filled.md)
 - [A file that a costly map handed on from afar mixed rows](a-file-that-a-costly-map-hands-on-from-afar-mixes-rows.md)
@@ -237,6 +241,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A full backlog gave a source advice that it cannot follow](a-full-backlog-keeps-out-a-sources-correction.md)
 - [A full ext4 disk kept the files of dead runs](a-full-ext4-disk-keeps-the-files-of-dead-runs.md)
 - [A full run stopped all versions while it checked the kept ones](a-full-run-stopped-all-versions-while-it-checked-the-kept-ones.md)
+- [A full run with a smaller heap quarantined kept records](a-full-run-with-a-smaller-heap-quarantines-kept-records.md)
 - [A full scratch disk quarantines sound records](a-full-scratch-disk-quarantines-sound-records.md)
 - [A full scratch disk turns sound records into failures](a-full-scratch-disk-turns-sound-records-into-failures.md)
 - [A full temporary folder called sound Parquet bad](full-temporary-folder-calls-sound-parquet-bad.md)
@@ -269,6 +274,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A job that went through all settings could not run on Spark](a-job-that-walks-the-settings-cannot-run-on-spark.md)
 - [A job whose tables were all empty kept the state of every old version](empty-tables-keep-old-state.md)
 - [A job with a sorted map of Guava's could not run on Spark](a-sorted-map-of-guava-cannot-run-on-spark.md)
+- [A job with direct buffers failed every tick on the workers](a-job-with-direct-buffers-fails-every-tick-on-the-workers.md)
 - [A job with programs or native code missed the loss of a new scratch file](a-job-with-programs-misses-the-loss-of-a-new-scratch-file.md)
 - [A job's log lines landed in the results of commands](a-jobs-log-lines-land-in-changes-and-json.md)
 - [A job's own delete is taken for the machine's fault](a-jobs-own-delete-is-taken-for-the-machines-fault.md)
@@ -284,6 +290,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A killed server's compaction kept its files](a-killed-servers-compaction-keeps-its-files.md)
 - [A killing record was never quarantined if each start had a new temporary folder](a-killing-record-is-never-quarantined-if-each-start-has-a-new-tmp.md)
 - [A killing record was never quarantined if pods started slowly](a-killing-record-is-never-quarantined-if-pods-start-slowly.md)
+- [A lack of memory that the job caught gave wrong rows on the workers](a-caught-lack-of-memory-gives-wrong-rows-on-the-workers.md)
 - [A lagging consumer's changes exhausted the heap](a-lagging-consumers-changes-exhaust-the-heap.md)
 - [A lake file that was added again under its old name was not read](a-file-that-is-added-again-under-its-old-name-is-not-read.md)
 - [A lake source missed a repeated key whose hash a removed key had](a-lake-source-misses-a-repeated-key-whose-hash-a-removed-key-has.md)
@@ -293,7 +300,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A late change to a huge array is seen until a later row undoes it (open)](a-late-change-to-a-huge-array-that-a-later-row-undoes-is-seen.md)
 - [A late line revived what a snapshot had deleted](a-late-line-revives-what-a-snapshot-deleted.md)
 - [A late request deleted a table that the OpenSearch sink kept](a-late-request-deletes-a-table-that-the-opensearch-sink-keeps.md)
+- [A later entry hid a pin that a slow clock had dated](a-later-entry-hides-a-pin-that-a-slow-clock-dated.md)
 - [A later map spoiled the scratch buffer of `tryFlatMap`](a-later-map-spoils-the-scratch-buffer-of-try-flat-map.md)
+- [A later snapshot of one row left the deleted rows](a-snapshot-of-one-row-leaves-deleted-rows.md)
 - [A leader that could not reach HDFS kept the lead](leader-without-hdfs-keeps-the-lead.md)
 - [A leader that no executor reached gave way late](a-leader-that-no-executor-reaches-gives-way-late.md)
 - [A leader that no executor reached kept the lead for minutes](a-leader-that-no-executor-reaches-keeps-the-lead.md)
@@ -425,6 +434,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A reload forgot the content of files that were gone](a-reload-forgets-the-content-of-files-that-are-gone.md)
 - [A reload left repeated rows in PostgreSQL](a-reload-leaves-repeated-rows-in-postgres.md)
 - [A reload of a new folder took the old folder's order](a-reload-of-a-new-folder-takes-the-old-folders-order.md)
+- [A reload of an upgraded Debezium source filled the heap](a-reload-of-an-upgraded-debezium-source-fills-the-heap.md)
 - [A reload published a change that was skipped](a-reload-publishes-a-change-that-was-skipped.md)
 - [A reload refuses a skipped file's copy that was taken](a-reload-refuses-a-skipped-files-copy-that-was-taken.md)
 - [A reload still ended between a key's old and new value](a-reload-still-ended-between-a-keys-values.md)
@@ -800,6 +810,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Damage in a dropped input stopped each full run on request](damage-in-a-dropped-input-stops-a-full-run.md)
 - [Damaged order values stopped all runs](damaged-order-values-stop-all-runs.md)
 - [Debezium turned a numeric NaN into null](debezium-turns-a-numeric-nan-into-null.md)
+- [Debezium turns a column of the type `name` into null](debezium-turns-a-name-into-null.md)
 - [Deleted records stayed in the dictionary for good](deleted-records-stay-in-the-dictionary-for-good.md)
 - [Deletes that were compacted away stayed in the input](kafka-deletes-that-were-compacted-away-stay-in-the-input.md)
 - [Deploying a job twice hid its hold](deploying-a-job-twice-hides-its-hold.md)
@@ -932,6 +943,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Servers with an underscore in their name never reached each other](servers-with-an-underscore-in-their-name-never-reach-each-other.md)
 - [Slices of a reused buffer had a sound record quarantined](slices-of-a-reused-buffer-quarantine-a-sound-record.md)
 - [Slices of one array had a sound record quarantined](slices-of-one-array-quarantine-a-sound-record.md)
+- [Slow noise is refused, though nothing was removed](slow-noise-is-refused-though-nothing-was-removed.md)
 - [Slow readers of pages exhausted the heap](slow-readers-of-pages-exhaust-the-heap.md)
 - [Slow uploads filled a lone server's heap](slow-uploads-fill-a-lone-servers-heap.md)
 - [Small runs bypassed the encryption of a team's Spark](small-runs-bypass-sparks-encryption.md)
