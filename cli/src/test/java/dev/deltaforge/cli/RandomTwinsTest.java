@@ -165,9 +165,10 @@ class RandomTwinsTest {
 
   /** If a line of the newest file is in doubt, its producer says that the records are new. */
   private Cli.Result sync(Path newest, String... answer) throws IOException {
-    Cli.Result sync = twins.both("source", "sync", twins.stores(), "in", List.of(answer));
-    if (!sync.err().contains(IN_DOUBT)) {
-      return sync;
+    Pair<Cli.Result> sync =
+        twins.resultsOf("source", "sync", twins.stores(), "in", List.of(answer));
+    if (!isInDoubt(sync)) {
+      return sync.staying();
     }
     Files.writeString(newest, withoutOrderValues(Files.readString(newest)));
     Files.setLastModifiedTime(newest, FileTime.fromMillis(1000L * step));
@@ -176,13 +177,23 @@ class RandomTwinsTest {
 
   /** Returns false if a snapshot has since left a line in doubt. Any other refusal fails. */
   private boolean replays() {
-    Cli.Result replay =
-        twins.both("source", "sync", twins.stores(), "in", "--replay", "--confirm=overwrite");
-    if (replay.err().contains(IN_DOUBT)) {
+    Pair<Cli.Result> replay =
+        twins.resultsOf("source", "sync", twins.stores(), "in", "--replay", "--confirm=overwrite");
+    if (isInDoubt(replay)) {
       return false;
     }
-    replay.succeeded();
+    replay.staying().succeeded();
     return true;
+  }
+
+  /** Both stores must agree, and only a snapshot may leave a line in doubt. */
+  private boolean isInDoubt(Pair<Cli.Result> syncs) {
+    Pair<Boolean> doubts = syncs.map(sync -> sync.err().contains(IN_DOUBT));
+    assertThat(doubts.moving()).as("a line in doubt").isEqualTo(doubts.staying());
+    if (doubts.staying()) {
+      assertThat(sent).as("the batches sent").anyMatch(words -> words.contains("--snapshot"));
+    }
+    return doubts.staying();
   }
 
   private static String withoutOrderValues(String lines) {
