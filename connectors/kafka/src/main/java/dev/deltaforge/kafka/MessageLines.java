@@ -127,8 +127,7 @@ final class MessageLines implements FileSource {
 
   /** Leaves out the marks that a replay or reload holds. */
   private static BatchMarks committedMarks(Intake intake) {
-    return new BatchMarks(
-        key -> intake.markHistory(key).stream().map(it -> it.value()).reduce((old, next) -> next));
+    return new BatchMarks(intake::lastInHistory);
   }
 
   /** Returns the changes for each file, which are converted side by side. */

@@ -71,6 +71,11 @@ public interface Intake {
    */
   List<Mark> markHistory(String key);
 
+  /** Returns the last value in a key's {@linkplain #markHistory history}. */
+  default Optional<String> lastInHistory(String key) {
+    return markHistory(key).stream().map(Mark::value).reduce((old, next) -> next);
+  }
+
   /**
    * Visits, in order, each key with a prefix that was ever marked. The visitor must not call this.
    */
