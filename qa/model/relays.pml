@@ -1,6 +1,7 @@
 /*
  * A piece on its way over the grid (docs/internals/workers.md). Two attempts of one task, on a pair
- * of workers, each make a piece of two parts, and push it to a relay. The leader picks one attempt.
+ * of workers, each make a piece of two parts, and push it to a relay. The leader picks one attempt,
+ * which may be a shadow.
  * The relay passes on what it has, and the leader may carry any part too, from the relay or the
  * maker. Each part may be lost, late or repeated, and any worker may restart.
  *

@@ -73,6 +73,11 @@ public final class Connection implements AutoCloseable {
         && !(owesAnswer && now - sinceNanos > SILENT_AFTER.toNanos());
   }
 
+  /** As {@link #answers}, but it must not owe an answer. */
+  synchronized boolean hasJustAnswered() {
+    return answers() && !owesAnswer;
+  }
+
   /** Closes it if it has long been silent, so that its attempts count as lost. */
   synchronized void closeIfLongSilent() {
     if (!answers() && System.nanoTime() - sinceNanos > CLOSED_AFTER.toNanos()) {

@@ -17,6 +17,11 @@ public interface Crew extends AutoCloseable {
   /** Returns who might run a shard if neither of its pair can, the best first. */
   Stream<Connection> others(int shard);
 
+  /** Returns how many attempts a worker runs at once. */
+  default int threads(Connection worker) {
+    return Integer.MAX_VALUE;
+  }
+
   /** Returns the most workers that send to each other directly. */
   default int gridAbove() {
     return Integer.MAX_VALUE;

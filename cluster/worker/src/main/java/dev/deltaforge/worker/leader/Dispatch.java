@@ -86,6 +86,7 @@ final class Dispatch {
         new Messages.Order(
             attempt.number,
             isRetry,
+            attempt.isShadow,
             attempt.task,
             gatherInbox(attempt),
             attempt.task.hasExternalEffects() && !workflow.crew.isAlone(),
@@ -97,10 +98,7 @@ final class Dispatch {
                     .orElseThrow()
                     .receive(new MapAttempts.Begins(attempt.mapping)),
             attempt.routes.map(Connection::address));
-    // A worker's own tasks come first, so a shadow has as long as its absence costs the stage.
-    List<Messages.Order> queue = orders.computeIfAbsent(attempt.worker, first -> new ArrayList<>());
-    boolean isOwn = workflow.crew.pair(attempt.task.shard()).get(0) == attempt.worker;
-    queue.add(isOwn && !workflow.crew.isAlone() ? 0 : queue.size(), order);
+    orders.computeIfAbsent(attempt.worker, first -> new ArrayList<>()).add(order);
   }
 
   void send() {

@@ -18,15 +18,12 @@ import dev.deltaforge.worker.task.Routes;
 import java.io.Serializable;
 import java.lang.reflect.UndeclaredThrowableException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,18 +48,6 @@ final class StageRun<R extends Serializable> {
   /** If calls fail on so many workers, the fault is the service's. One is of another pair. */
   private static final int MOST_CALLERS = 3;
 
-  /** If so many workers fall silent over one task, the task is the likely cause. */
-  private static final int MOST_AT_ONCE = 3;
-
-  /** A task gets a second attempt once it has taken this long, and twice as long as most. */
-  private static final Duration LEAST_BEFORE_HEDGE = Duration.ofMillis(200);
-
-  /** The same without a median, outside a run, or for a worker that lacks the shard's cache. */
-  private static final Duration BEFORE_LATE_HEDGE = Duration.ofSeconds(10);
-
-  /** Two workers may be stuck while most tasks have ended. It outlasts a record's usual budget. */
-  private static final Duration BEFORE_A_THIRD = Duration.ofSeconds(30);
-
   private static final Duration WITHOUT_ANY_WORKER = Duration.ofSeconds(10);
 
   /** After a poison record, the least time for the other tasks to name theirs. */
@@ -75,32 +60,17 @@ final class StageRun<R extends Serializable> {
 
   private static final Duration BEFORE_FURTHER_REPAIRS = Duration.ofSeconds(1);
 
-  /** A task that has no result yet. */
-  private static final class Pending {
-    final Task<?> task;
-    final List<Try> tries = new ArrayList<>();
-    final List<Connection> failedOn = new ArrayList<>();
-    int started;
-    int losses;
-
-    /** Null, unless its owner is on probation. */
-    Try shadow;
-
-    Pending(Task<?> task) {
-      this.task = task;
-    }
-  }
-
   private final WorkerWorkflow workflow;
   private final Crew crew;
   private final WorkerChoice choice;
+  private final Hedges hedges;
   private final Stage<R> stage;
   private final AttemptLog log;
   private final long startNanos = System.nanoTime();
-  private final Map<Integer, Pending> pending = new LinkedHashMap<>();
+  private final Map<Integer, PendingTask> pending = new LinkedHashMap<>();
   private final Map<Integer, Try> tries = new HashMap<>();
   private final Map<Integer, WorkerWorkflow.Winner> winnersByShard = new HashMap<>();
-  private final List<Long> nanosOfWinners = new ArrayList<>();
+  private final Map<Integer, Try> shadows = new HashMap<>();
 
   /** Before this time, an attempt whose link was lost may still call a service. */
   private long quietFromNanos = System.nanoTime();
@@ -124,9 +94,10 @@ final class StageRun<R extends Serializable> {
     this.workflow = workflow;
     crew = workflow.crew;
     choice = new WorkerChoice(crew);
+    hedges = new Hedges(crew, stage.tasks().size(), workflow.shuffles(stage));
     this.stage = stage;
     log = new AttemptLog("workers", stage);
-    stage.tasks().forEach(task -> pending.put(task.shard(), new Pending(task)));
+    stage.tasks().forEach(task -> pending.put(task.shard(), new PendingTask(task)));
   }
 
   /** After a failure it still waits for the attempts that can be heard, or may call a service. */
@@ -176,10 +147,8 @@ final class StageRun<R extends Serializable> {
       return;
     }
     Dispatch dispatch = new Dispatch(workflow, stage, shard -> choice.of(shard, any -> true));
-    long slowNanos = slowNanos();
-    for (Pending task : pending.values()) {
-      workerDueFor(task, slowNanos).ifPresent(worker -> launch(task, worker, dispatch));
-    }
+    startMissing(dispatch);
+    hedges.startDue(pending.values(), (task, worker) -> launch(task, worker, dispatch));
     dispatch.send();
 
     if (tries.values().stream().anyMatch(it -> crew.hears(it.worker))
@@ -219,6 +188,8 @@ final class StageRun<R extends Serializable> {
       repair(tries.get(answer.repair().attempt()));
     } else if (event instanceof Connection.Closed closed) {
       lose(closed.connection());
+    } else if (event instanceof Messages.Report report && shadows.containsKey(report.attempt())) {
+      hearOfShadow(shadows.get(report.attempt()), report);
     } else if (event instanceof Messages.Report report && tries.containsKey(report.attempt())) {
       Try attempt = tries.get(report.attempt());
       if (report instanceof Messages.Lacks lacks) {
@@ -261,59 +232,35 @@ final class StageRun<R extends Serializable> {
         && System.nanoTime() - attempt.permitNanos <= CallPermit.LIFE.toNanos();
   }
 
-  private boolean hasMedian() {
-    return 2 * nanosOfWinners.size() >= stage.tasks().size();
-  }
-
-  private long slowNanos() {
-    if (!hasMedian()) {
-      return BEFORE_LATE_HEDGE.toNanos();
-    }
-    // They have come in about the order of their times.
-    return Math.max(
-        (workflow.shuffles(stage) ? LEAST_BEFORE_HEDGE : BEFORE_LATE_HEDGE).toNanos(),
-        2 * nanosOfWinners.get(nanosOfWinners.size() / 2));
-  }
-
-  private boolean mustWait(Pending task) {
+  private boolean mustWait(PendingTask task) {
     return task.task.hasExternalEffects()
         && (System.nanoTime() - quietFromNanos < 0 || crew.mayHaveRivals());
   }
 
-  /** Returns the worker on which a task should get another attempt now, if it should. */
-  private Optional<Connection> workerDueFor(Pending task, long slowNanos) {
-    int shard = task.task.shard();
-    if (task.task.hasExternalEffects()) {
-      // Its permit lapses unless it is renewed, so only then is it of no more use.
-      List.copyOf(task.tries).stream()
-          .filter(it -> !crew.hears(it.worker) && !hasPermit(it))
-          .forEach(it -> stop(it, /* hasLost= */ false));
+  /** Gives an attempt to each task that has none. */
+  private void startMissing(Dispatch dispatch) {
+    Map<PendingTask, Connection> borrowed = new LinkedHashMap<>();
+    for (PendingTask task : pending.values()) {
+      if (task.task.hasExternalEffects()) {
+        // Its permit lapses unless it is renewed, so only then is it of no more use.
+        List.copyOf(task.tries).stream()
+            .filter(it -> !crew.hears(it.worker) && !hasPermit(it))
+            .forEach(it -> stop(it, /* hasLost= */ false));
+      }
+      if (task.tries.isEmpty() && !mustWait(task)) {
+        Connection worker = choice.of(task.task, any -> true, task.failedOn).orElse(null);
+        if (worker == crew.pair(task.task.shard()).get(0)) {
+          launch(task, worker, dispatch);
+        } else if (worker != null) {
+          borrowed.put(task, worker);
+        }
+      }
     }
-    if (task.tries.isEmpty()) {
-      return mustWait(task) ? Optional.empty() : choice.of(task.task, any -> true, task.failedOn);
-    }
-
-    long age = task.tries.get(task.tries.size() - 1).ageNanos();
-    boolean isSlow =
-        age > slowNanos
-            && (task.tries.size() == 1 || (hasMedian() && age > BEFORE_A_THIRD.toNanos()));
-    boolean isSilent = task.tries.stream().noneMatch(it -> crew.hears(it.worker));
-    if (!isSilent && !isSlow) {
-      return Optional.empty();
-    } else if (task.task.hasExternalEffects() || task.tries.size() == MOST_AT_ONCE) {
-      task.tries.stream().filter(it -> isSilent).forEach(it -> it.worker.closeIfLongSilent());
-      return Optional.empty();
-    }
-    Predicate<Connection> isOther = it -> task.tries.stream().noneMatch(own -> own.worker == it);
-    return isSilent || age > BEFORE_LATE_HEDGE.toNanos()
-        ? choice.of(task.task, isOther, task.failedOn)
-        : crew.pair(shard).stream()
-            .filter(isOther.and(Connection::isFit).and(crew::hears))
-            .filter(it -> !task.failedOn.contains(it))
-            .findFirst();
+    // A worker's own tasks come first, so a shadow has as long as its absence costs the stage.
+    borrowed.forEach((task, worker) -> launch(task, worker, dispatch));
   }
 
-  private void launch(Pending pendingTask, Connection worker, Dispatch dispatch) {
+  private void launch(PendingTask pendingTask, Connection worker, Dispatch dispatch) {
     Task<?> task = pendingTask.task;
     int number = workflow.nextAttempt();
     MapAttempts.Id mapping =
@@ -329,6 +276,7 @@ final class StageRun<R extends Serializable> {
     tries.put(number, attempt);
     pendingTask.tries.forEach(slow -> dispatch.doubt(slow.worker));
     pendingTask.tries.add(attempt);
+    hedges.ordered(attempt);
     dispatch.add(attempt, isRetry);
     isUrgent |= attempt.repair != null;
 
@@ -339,9 +287,27 @@ final class StageRun<R extends Serializable> {
         && owner.answers()
         && workflow.shuffles(stage)
         && !task.hasExternalEffects()) {
-      pendingTask.shadow =
-          new Try(workflow.nextAttempt(), task, owner, null, Routes.none(workflow.shards));
-      dispatch.add(pendingTask.shadow, /* isRetry= */ false);
+      Routes<Connection> routes = dispatch.routes(task.shard(), owner, worker);
+      Try shadow = new Try(workflow.nextAttempt(), task, owner, null, routes);
+      shadow.isShadow = true;
+      pendingTask.shadow = shadow;
+      shadows.put(shadow.number, shadow);
+      hedges.ordered(shadow);
+      dispatch.add(shadow, /* isRetry= */ false);
+    }
+  }
+
+  /** A shadow counts if it is first, but only once no later stage would depend on its worker. */
+  private void hearOfShadow(Try shadow, Messages.Report report) {
+    if (report instanceof Messages.Done done) {
+      shadow.done = done;
+      hedges.ended(shadow);
+    } else if (report instanceof Messages.Failed) {
+      hedges.ended(shadow);
+    } else if (report instanceof Messages.Pushed
+        && pending.containsKey(shadow.task.shard())
+        && !(shadow.done.result() instanceof Workflow.Caller caller && caller.hasFailedCalls())) {
+      win(shadow, shadow.done);
     }
   }
 
@@ -388,15 +354,16 @@ final class StageRun<R extends Serializable> {
     int shard = attempt.task.shard();
     attempt.done = done;
     end(attempt, /* succeeded= */ true);
-    Pending task = pending.get(shard);
+    PendingTask task = pending.get(shard);
     for (Try loser : List.copyOf(task.tries)) {
-      if (loser.number < attempt.number) {
+      if (loser.number < attempt.number && !loser.wasQueued && !attempt.isShadow) {
         loser.expectWithin(workflow, 0);
       }
       stop(loser, /* hasLost= */ true);
     }
     if (task.shadow != null) {
-      task.shadow.expectWithin(workflow, attempt.ageNanos() + LEAST_BEFORE_HEDGE.toNanos() / 4);
+      task.shadow.expectWithin(
+          workflow, attempt.ageNanos() + Hedges.LEAST_BEFORE_HEDGE.toNanos() / 4);
     }
     // The task is sound, so the fault was theirs: a full disk, say.
     task.failedOn.stream()
@@ -405,7 +372,7 @@ final class StageRun<R extends Serializable> {
     pending.remove(shard);
 
     winnersByShard.put(shard, new WorkerWorkflow.Winner(done, attempt.worker, attempt.routes));
-    nanosOfWinners.add(attempt.ageNanos());
+    hedges.won(attempt);
     workflow.count(new TaskCounts(1, 0, 0, done.blocks()));
   }
 
@@ -425,6 +392,7 @@ final class StageRun<R extends Serializable> {
 
   private void forget(Try attempt) {
     attempt.addTo(log);
+    hedges.ended(attempt);
     tries.remove(attempt.number);
     pending.get(attempt.task.shard()).tries.remove(attempt);
   }

@@ -10,9 +10,9 @@ import java.util.Map;
  * Whether a worker has kept up lately. One rule covers a new JVM, an empty cache, a slow disk and a
  * slow link: a worker that has come back, was late twice in a short time, or failed where another
  * succeeded, is on probation. Its partner then runs its tasks, and it runs each as a
- * <em>shadow</em>, which never counts. That warms it, and about one run without a late shadow ends
- * the probation. One that has failed also comes after the workers of other pairs, and a shadow that
- * fails starts its probation anew. Thread-safe.
+ * <em>shadow</em>, on which nothing relies. That warms it, and about one run without a late shadow
+ * ends the probation. One that has failed also comes after the workers of other pairs, and a shadow
+ * that fails starts its probation anew. Thread-safe.
  */
 final class Standing {
   private static final int DEBT_OF_LATENESS = 4;

@@ -28,6 +28,15 @@ final class Try {
 
   long repairFromNanos = startNanos;
 
+  /** Whether it runs on a worker on probation, beside the attempt that its task relies on. */
+  boolean isShadow;
+
+  /** Whether it waits for a thread, as far as the leader can tell, and whether it ever did. */
+  boolean isQueued;
+
+  boolean wasQueued;
+  private long movedNanos = startNanos;
+
   /** Null, unless it has finished. */
   Messages.Done done;
 
@@ -64,6 +73,17 @@ final class Try {
         now,
         done == null ? null : done.times(),
         done == null ? null : done.result());
+  }
+
+  /** Notes that an attempt ahead of it has ended. */
+  void moveUp(boolean hasThread) {
+    isQueued = !hasThread;
+    movedNanos = System.nanoTime();
+  }
+
+  /** Returns how long it has had its thread, or its place in the queue. */
+  long nanosInPlace() {
+    return System.nanoTime() - movedNanos;
   }
 
   long ageNanos() {

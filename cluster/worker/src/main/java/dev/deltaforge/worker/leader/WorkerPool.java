@@ -5,6 +5,7 @@ import dev.deltaforge.worker.link.Link;
 import dev.deltaforge.worker.task.CallPermit;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +95,15 @@ public final class WorkerPool implements AutoCloseable {
 
   Crew crewOf(Pairs pairs, Supplier<List<Member>> listed, int shards, int gridAbove) {
     Duration patience = System.nanoTime() - patientUntilNanos < 0 ? LONG_PATIENCE : PATIENCE;
+    Map<Address, Integer> threads = new HashMap<>();
+    pairs.owners().forEach(owner -> threads.merge(owner, 1, Integer::sum));
+    listed.get().forEach(member -> threads.put(member.address(), member.threads()));
     return new Crew() {
+      @Override
+      public int threads(Connection worker) {
+        return threads.getOrDefault(worker.address(), 1);
+      }
+
       @Override
       public int gridAbove() {
         return gridAbove;

@@ -85,8 +85,22 @@ final class Exchange implements AutoCloseable {
     routes.places().stream().filter(Objects::nonNull).forEach(this::linkTo);
   }
 
-  /** Sends an attempt's pieces to their second places. */
-  void push(long workflow, Iterable<Piece> pieces, Routes<Address> routes) {
+  /** Sends an attempt's pieces to their second places. Returns false if it has given up on one. */
+  boolean push(long workflow, Iterable<Piece> pieces, Routes<Address> routes) {
+    return send(workflow, byPlace(pieces, routes));
+  }
+
+  /** Runs an action once pieces that were pushed have arrived, if they ever do. */
+  void afterArrival(long workflow, Iterable<Piece> pieces, Routes<Address> routes, Runnable then) {
+    // A link keeps its order, so any answer shows that the parcels before its question are there.
+    CompletableFuture<?>[] answers =
+        byPlace(pieces, routes).keySet().stream()
+            .map(peer -> linkTo(peer).ask(new Messages.Fetch(workflow, List.of())))
+            .toArray(CompletableFuture<?>[]::new);
+    var unused = CompletableFuture.allOf(answers).thenRun(then);
+  }
+
+  private static Map<Address, Deque<Tail>> byPlace(Iterable<Piece> pieces, Routes<Address> routes) {
     Map<Address, Deque<Tail>> byPeer = new HashMap<>();
     for (Piece piece : pieces) {
       Address to = routes.placeOf(piece.shard());
@@ -94,7 +108,7 @@ final class Exchange implements AutoCloseable {
         byPeer.computeIfAbsent(to, first -> new ArrayDeque<>()).add(new Tail(piece, 0));
       }
     }
-    send(workflow, byPeer);
+    return byPeer;
   }
 
   /** Passes on what is here, and then what still comes. */
@@ -128,8 +142,9 @@ final class Exchange implements AutoCloseable {
   /**
    * Serves the peers in turn, as fast as each takes parcels, and gives up on one that takes none.
    */
-  private void send(long workflow, Map<Address, Deque<Tail>> byPeer) {
+  private boolean send(long workflow, Map<Address, Deque<Tail>> byPeer) {
     Blocks blocks = blocksOf(workflow);
+    boolean hasSentAll = true;
     while (!byPeer.isEmpty()) {
       boolean hasSent = false;
       for (Map.Entry<Address, Deque<Tail>> peer : byPeer.entrySet()) {
@@ -139,6 +154,7 @@ final class Exchange implements AutoCloseable {
           hasSent = true;
         } else if (link.hasWrittenNothingFor(FOR_A_FULL_LINK)) {
           peer.getValue().clear();
+          hasSentAll = false;
         }
       }
       byPeer.values().removeIf(Deque::isEmpty);
@@ -146,6 +162,7 @@ final class Exchange implements AutoCloseable {
         LockSupport.parkNanos(POLL.toNanos());
       }
     }
+    return hasSentAll;
   }
 
   @Override

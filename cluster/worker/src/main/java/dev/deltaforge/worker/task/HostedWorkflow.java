@@ -120,7 +120,7 @@ final class HostedWorkflow {
         checkWanted();
         long worked = System.nanoTime();
         blocks.keep(output);
-        exchange.push(id, output.pieces(), order.routes());
+        boolean hasSentAll = exchange.push(id, output.pieces(), order.routes());
         var times =
             new AttemptLog.Times(
                 started - orderedNanos,
@@ -132,6 +132,13 @@ final class HostedWorkflow {
             new Messages.Done(
                 id, order.attempt(), result, output.count(), output.reached(), times));
         running.remove(order.attempt());
+        if (order.isShadow() && hasSentAll) {
+          exchange.afterArrival(
+              id,
+              output.pieces(),
+              order.routes(),
+              () -> leader.send(new Messages.Pushed(id, order.attempt())));
+        }
       } catch (Throwable e) {
         fail(e);
       }

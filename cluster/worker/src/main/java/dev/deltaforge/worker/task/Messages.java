@@ -50,6 +50,7 @@ public final class Messages {
   /**
    * One attempt of a task.
    *
+   * @param isShadow whether it counts only once it has reported {@link Pushed}
    * @param senders the attempts whose blocks it must get. It takes those of no other
    * @param needsPermit whether it may run only under a {@link CallPermit}
    * @param instructions null, unless it maps records and may count
@@ -58,6 +59,7 @@ public final class Messages {
   public record Order(
       int attempt,
       boolean isRetry,
+      boolean isShadow,
       Task<?> task,
       BitSet senders,
       boolean needsPermit,
@@ -122,6 +124,9 @@ public final class Messages {
       Map<Integer, BitSet> reached,
       AttemptLog.Times times)
       implements Report {}
+
+  /** May follow a shadow's {@link Done}: each of its pieces has reached its second place. */
+  public record Pushed(long channel, int attempt) implements Report {}
 
   public record Failed(long channel, int attempt, Throwable failure) implements Report {
     /** Returns whether the fault may be the moment's or the machine's, as a lack of threads is. */

@@ -108,6 +108,11 @@ class WorkerWorkflowTest {
     members = machines.stream().map(Machine::member).toList();
   }
 
+  private void addSpares(int count) throws IOException {
+    growTo(shards + count);
+    shards -= count;
+  }
+
   @AfterEach
   void stop() throws IOException {
     pool.close();
@@ -172,6 +177,62 @@ class WorkerWorkflowTest {
 
       run(workflow, 1, sent);
       assertThat(workflow.counts().speculated()).isPositive();
+    }
+  }
+
+  @Test
+  void tasksThatAreAllLongAreNotAllRepeated() throws IOException {
+    addSpares(4);
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    during = (task, context) -> end.completeOnTimeout(null, 11, TimeUnit.SECONDS).join();
+
+    try (Workflow workflow = open()) {
+      run(workflow, 0, 0);
+
+      assertThat(workflow.counts().speculated()).isLessThan(2);
+    }
+  }
+
+  @Test
+  void aSpareTakesALongTaskThatQueuesOnThePartner() throws IOException {
+    addSpares(1);
+    CompletableFuture<Integer> onTheSpare = new CompletableFuture<>();
+    during =
+        (task, context) -> {
+          if (machineOf(context) == 4) {
+            onTheSpare.complete(task.shard());
+          }
+          onTheSpare.join();
+        };
+
+    try (Workflow workflow = open()) {
+      machines.get(2).close();
+      awaitThat(() -> !pool.hears(members.get(2).address()));
+      run(workflow, 1, run(workflow, 0, 0));
+
+      assertThat(onTheSpare).isCompletedWithValue(2);
+    }
+  }
+
+  @Test
+  void aShadowThatIsFirstCountsAndItsPartnerIsNotBlamed() {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    during =
+        (task, context) -> {
+          if (task.shard() == 2 && machineOf(context) != 2 && task.stage() == 0) {
+            end.join();
+          }
+        };
+
+    try (Workflow workflow = open()) {
+      pool.to(members.get(2).address()).standing().putOnProbation();
+      long sent = run(workflow, 0, 0);
+      assertThat(pool.to(members.get(3).address()).isFit()).isTrue();
+
+      machines.get(2).restart();
+      run(workflow, 1, sent);
+    } finally {
+      end.complete(null);
     }
   }
 
@@ -491,8 +552,9 @@ class WorkerWorkflowTest {
   }
 
   @Test
-  void aWorkerThatComesBackCountsOnlyOnceItHasKeptUp() {
+  void aWorkerThatComesBackAndCannotPushCountsOnlyOnceItHasKeptUp() {
     awaitWorkers();
+    machines.get(0).refuseNewLinks();
     Connection before = pool.to(members.get(2).address());
     machines.get(2).restart();
     awaitThat(before.link()::isClosed);
@@ -597,7 +659,7 @@ class WorkerWorkflowTest {
   }
 
   private void awaitWorkers() {
-    awaitThat(() -> members.stream().filter(it -> pool.hears(it.address())).count() == shards);
+    awaitThat(() -> members.stream().filter(it -> !pool.hears(it.address())).count() == 0);
   }
 
   private Workflow open() {
@@ -606,7 +668,7 @@ class WorkerWorkflowTest {
 
   private Workflow open(Messages.Work work) {
     awaitWorkers();
-    Pairs pairs = new Pairs(members.stream().map(Member::address).toList());
+    Pairs pairs = new Pairs(members.stream().limit(shards).map(Member::address).toList());
     return new WorkerWorkflow(
         pool.crewOf(pairs, () -> members, shards, 8), work, shards, shards, failure -> failure);
   }

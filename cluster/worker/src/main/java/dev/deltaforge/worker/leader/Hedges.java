@@ -1,0 +1,157 @@
+package dev.deltaforge.worker.leader;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Decides which tasks of a stage get an attempt beside those that they have, and where. A short
+ * task gains only on its partner, whose cache is warm. A long one gains on any idle worker. For the
+ * workflow's thread. See journal/long-tails.md.
+ */
+final class Hedges {
+  /** No task is slow before this time. */
+  static final Duration LEAST_BEFORE_HEDGE = Duration.ofMillis(200);
+
+  /** An attempt that has run or queued for so long makes up for a cold cache. */
+  private static final Duration LONG_TASK = Duration.ofSeconds(2);
+
+  /** No task is slow before this time without a median, or outside a run. */
+  private static final Duration BEFORE_LATE_HEDGE = Duration.ofSeconds(10);
+
+  /** Two workers may be stuck while most tasks have ended. It outlasts a record's usual budget. */
+  private static final Duration BEFORE_A_THIRD = Duration.ofSeconds(30);
+
+  /** If so many workers fall silent over one task, the task is the likely cause. */
+  private static final int MOST_AT_ONCE = 3;
+
+  private final Crew crew;
+  private final WorkerChoice choice;
+  private final int tasks;
+  private final boolean isPartOfARun;
+
+  /** Each worker's attempts, in the order in which its threads take them. */
+  private final Map<Connection, List<Try>> queues = new HashMap<>();
+
+  /** They come in about the order of their times. */
+  private final List<Long> nanosOfWinners = new ArrayList<>();
+
+  Hedges(Crew crew, int tasks, boolean isPartOfARun) {
+    this.crew = crew;
+    choice = new WorkerChoice(crew);
+    this.tasks = tasks;
+    this.isPartOfARun = isPartOfARun;
+  }
+
+  void ordered(Try attempt) {
+    attempt.isQueued = !hasFreeThread(attempt.worker);
+    attempt.wasQueued = attempt.isQueued;
+    queues.computeIfAbsent(attempt.worker, first -> new ArrayList<>()).add(attempt);
+  }
+
+  void ended(Try attempt) {
+    List<Try> queue = queues.get(attempt.worker);
+    if (queue.remove(attempt) && !attempt.isQueued) {
+      for (int place = 0; place < queue.size(); place++) {
+        if (queue.get(place).isQueued) {
+          queue.get(place).moveUp(/* hasThread= */ place < crew.threads(attempt.worker));
+        }
+      }
+    }
+  }
+
+  void won(Try attempt) {
+    nanosOfWinners.add(attempt.nanosInPlace());
+  }
+
+  /** Has {@code launch} start each attempt that is due, on its worker. */
+  void startDue(Collection<PendingTask> pending, BiConsumer<PendingTask, Connection> launch) {
+    List<PendingTask> running = pending.stream().filter(it -> !it.tries.isEmpty()).toList();
+    List<PendingTask> queued = new ArrayList<>();
+    // Without a median a stuck task looks like a long one, so only one at a time is tried again.
+    boolean mayGuess = !hasMedian() && running.stream().allMatch(it -> it.tries.size() == 1);
+    for (PendingTask task : running) {
+      Try newest = task.newest();
+      Optional<Connection> worker = Optional.empty();
+      boolean isSilent = task.tries.stream().noneMatch(it -> crew.hears(it.worker));
+      if (task.task.hasExternalEffects() || task.tries.size() == MOST_AT_ONCE) {
+        task.tries.stream().filter(it -> isSilent).forEach(it -> it.worker.closeIfLongSilent());
+      } else if (isSilent) {
+        worker = anyOther(task);
+      } else if (isSlow(task)) {
+        worker = forSlow(task);
+      } else if (newest.isQueued && isPartOfARun && hasTaken(task, LONG_TASK)) {
+        queued.add(task);
+      } else if (mayGuess && hasTaken(task, BEFORE_LATE_HEDGE)) {
+        worker = idleFor(task).findFirst();
+        mayGuess = false;
+      }
+      worker.ifPresent(it -> launch.accept(task, it));
+    }
+
+    // A stage ends with its last task, so it is no use to help only some of those that queue.
+    if (!queued.isEmpty() && idleFor(queued.get(0)).limit(queued.size()).count() == queued.size()) {
+      queued.forEach(task -> idleFor(task).findFirst().ifPresent(it -> launch.accept(task, it)));
+    }
+  }
+
+  private boolean hasMedian() {
+    return 2 * nanosOfWinners.size() >= tasks;
+  }
+
+  /** Once nine tenths have ended, an early guess can waste little. */
+  private boolean isSlow(PendingTask task) {
+    if (!hasMedian()) {
+      return false;
+    }
+    long median = nanosOfWinners.get(nanosOfWinners.size() / 2);
+    boolean isAmongLast = 10 * nanosOfWinners.size() >= 9 * tasks;
+    return task.newest().nanosInPlace() > (isAmongLast ? median + median / 2 : 2 * median)
+        && hasTaken(task, isPartOfARun ? LEAST_BEFORE_HEDGE : BEFORE_LATE_HEDGE)
+        && (task.tries.size() == 1 || hasTaken(task, BEFORE_A_THIRD));
+  }
+
+  private Optional<Connection> forSlow(PendingTask task) {
+    Optional<Connection> idle =
+        hasTaken(task, LONG_TASK) ? idleFor(task).findFirst() : Optional.empty();
+    return idle.or(
+        () -> hasTaken(task, BEFORE_LATE_HEDGE) ? anyOther(task) : partners(task).findFirst());
+  }
+
+  private Optional<Connection> anyOther(PendingTask task) {
+    return choice.of(task.task, it -> !task.runsOn(it), task.failedOn);
+  }
+
+  /** Returns the best first. Nothing has watched the others lately, so they must show life. */
+  private Stream<Connection> idleFor(PendingTask task) {
+    List<Connection> pair = crew.pair(task.task.shard());
+    Stream<Connection> others =
+        crew.others(task.task.shard())
+            .filter(it -> hasFreeThread(it) && !pair.contains(it))
+            .filter(suits(task).and(Connection::hasJustAnswered));
+    return Stream.concat(partners(task).filter(this::hasFreeThread), others).distinct();
+  }
+
+  private Stream<Connection> partners(PendingTask task) {
+    return crew.pair(task.task.shard()).stream().filter(suits(task).and(crew::hears));
+  }
+
+  private boolean hasFreeThread(Connection worker) {
+    return queues.getOrDefault(worker, List.of()).size() < crew.threads(worker);
+  }
+
+  private static Predicate<Connection> suits(PendingTask task) {
+    return it -> it.isFit() && !task.runsOn(it) && !task.failedOn.contains(it);
+  }
+
+  private static boolean hasTaken(PendingTask task, Duration time) {
+    return task.newest().nanosInPlace() > time.toNanos();
+  }
+}
