@@ -65,9 +65,8 @@ final class WarmUpRuns implements AutoCloseable {
   }
 
   private void run() {
-    // This tells the runner how large the store will be, and so how many workers it is to prefer.
-    var unused = build.runner().roamingShards(bytes(), build.partitions());
-    int shards = build.runner().shardsOnPreferredWorkers(bytes(), build.partitions());
+    build.runner().growTo(bytes());
+    int shards = build.runner().shards(bytes(), build.partitions());
     Runner preferred = new FixedShards(build.runner(), shards);
     Run run = Run.on(build.store(), preferred, build.job(), ProgressTracker.unwatched());
     try (Draft draft = build.store().draft(base)) {

@@ -116,7 +116,7 @@ public final class Compactor {
     if (jobs.isEmpty()) {
       return state;
     }
-    Shards shards = shardsFor(bytesOf(jobs), destination);
+    Shards shards = shardsFor(bytesOf(jobs));
     Shards finest = finestShards(state);
     List<CompactionTask> tasks = new ArrayList<>();
     jobs.stream()
@@ -144,27 +144,16 @@ public final class Compactor {
     return bodies.isEmpty()
         ? state
         : bodies.run(
-            shardRunner,
-            shardsFor(bodies.bytes(), destination),
-            destination,
-            thresholds.segmentBytes());
+            shardRunner, shardsFor(bodies.bytes()), destination, thresholds.segmentBytes());
   }
 
-  /**
-   * Compaction stays on the preferred workers, which will read what it writes. A check writes
-   * nothing.
-   */
-  private Shards shardsFor(long bytes, Destination destination) {
-    boolean isCheck = destination.equals(Destination.NOWHERE);
-    return new Shards(
-        isCheck
-            ? runner.shards(bytes, partitions)
-            : runner.shardsOnPreferredWorkers(bytes, partitions),
-        partitions);
+  /** Compaction stays on the preferred workers, which will read what it writes. */
+  private Shards shardsFor(long bytes) {
+    return new Shards(runner.shards(bytes, partitions), partitions);
   }
 
   private Shards finestShards(State state) {
-    return new Shards(runner.shardsOnPreferredWorkers(state.bytes(), partitions), partitions);
+    return shardsFor(state.bytes());
   }
 
   private static long bytesOf(List<CompactionJob> jobs) {

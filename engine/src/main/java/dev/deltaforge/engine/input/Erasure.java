@@ -70,7 +70,7 @@ public record Erasure(Store store, Runner runner, ShardRunner tasks, Destination
     }
     try {
       int partitions = store.partitions();
-      Shards shards = new Shards(runner.shardsOnPreferredWorkers(bytes, partitions), partitions);
+      Shards shards = new Shards(runner.shards(bytes, partitions), partitions);
       long segmentBytes = runner.thresholds().compaction().segmentBytes();
       return noted(
           new Repartitioner(partitions, shards, destination, segmentBytes)

@@ -31,10 +31,9 @@ public record BackfillRun(Plan plan, Map<Integer, OperatorBackfill> byChannel) {
     CostModel costs = CostModel.of(base, job);
     long remapped = byChannel.values().stream().filter(it -> it.scope().runsAllMaps()).count();
     long bytes = COST_OF_SAVED_BYTE * bytes() + (remapped > 0 ? costs.kept().bytes() : 0);
-    Shards shards =
-        new Shards(run.runner().roamingShards(bytes, run.partitions()), run.partitions());
+    Parallelism all = Parallelism.onAllMachines(run.runner(), run.partitions(), bytes);
     try (StageScheduler stages =
-        run.open(plan, shards, base, PendingInput.of(List.of()), destination, true)) {
+        run.open(plan, all, base, PendingInput.of(List.of()), destination, true)) {
       RunResult result = stages.backfill(this, kept, choice);
       if (remapped == run.job().graph().storedInputs().size()) {
         costs = costs.remapped(result.totals().mapped().fresh());

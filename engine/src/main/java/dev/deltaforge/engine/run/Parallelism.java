@@ -10,14 +10,14 @@ import dev.deltaforge.store.model.State;
 import java.util.Optional;
 
 /**
- * How many shards a run uses, and for how much work they were chosen.
+ * Where a run goes, how many shards it uses there, and for how much work they were chosen.
  *
  * <p>A recrawl of 8 GB may change 2% of its lines or all of them, and nobody knows which until the
  * fingerprints have been compared. So a run starts on the workers that cache the saved state, where
- * that comparison is cheapest, and starts again on more shards if the changes turn out to need
- * them.
+ * that comparison is cheapest, and starts again elsewhere only if the changes turn out to need more
+ * machines.
  */
-record Parallelism(Runner runner, Shards shards, long expectedBytes) {
+record Parallelism(Runner place, Shards shards, long expectedBytes) {
   /** A run starts again on more shards if it finds this many times the work that it expected. */
   static final int SURPRISE = 4;
 
@@ -76,54 +76,53 @@ record Parallelism(Runner runner, Shards shards, long expectedBytes) {
   }
 
   /**
-   * Returns the parallelism with which to start on this many bytes of work. What comparing costs
-   * depends on the {@code comparedBytes}, however much their changes may cause.
+   * Returns the parallelism with which to start an incremental run on this many bytes of work. It
+   * goes where its {@code comparedBytes} are best compared, however much their changes may cause.
    */
-  static Parallelism first(
-      Runner runner, int partitions, ModeChoice requested, long bytes, long comparedBytes) {
-    if (requested.isFull()) {
-      return of(runner, partitions, requested, bytes);
-    }
-    int toCompare =
-        Math.max(
-            runner.shardsOnPreferredWorkers(bytes, partitions),
-            runner.shards(Math.min(bytes, comparedBytes) / COMPARING_SHARE, partitions));
-    // This may be the smaller number, because a big run has no shards for workers that are down.
-    int toMapAll = runner.shards(bytes, partitions);
-    return toCompare < toMapAll
-        ? new Parallelism(runner, new Shards(toCompare, partitions), 0)
-        : new Parallelism(runner, new Shards(toMapAll, partitions), bytes);
+  static Parallelism first(Runner runner, int partitions, long bytes, long comparedBytes) {
+    Runner place = runner.placeFor(Math.min(bytes, comparedBytes) / COMPARING_SHARE);
+    return on(place, partitions, bytes);
   }
 
-  /** Returns a higher parallelism, if mapping this many bytes is worth a restart. */
-  Optional<Parallelism> widenedFor(ModeChoice choice, long bytes) {
+  /** Returns the parallelism for work that probes no saved state, and so needs no cache. */
+  static Parallelism onAllMachines(Runner runner, int partitions, long bytes) {
+    runner.growTo(bytes);
+    return on(runner.large(), partitions, bytes);
+  }
+
+  /** Returns the parallelism for work of a known size. */
+  static Parallelism of(Runner runner, int partitions, long bytes) {
+    return on(runner.placeFor(bytes), partitions, bytes);
+  }
+
+  /** Returns another place or more shards, if mapping this many bytes is worth a restart. */
+  Optional<Parallelism> widenedFor(long bytes) {
     int partitions = shards.partitions();
-    return bytes > SURPRISE * expectedBytes && runner.shards(bytes, partitions) > shards.count()
-        ? Optional.of(of(runner, partitions, choice, bytes))
+    return bytes > place.mostBytes()
+            || (bytes > SURPRISE * expectedBytes
+                && place.shards(bytes, partitions) > shards.count())
+        ? Optional.of(of(place, partitions, bytes))
         : Optional.empty();
   }
 
-  /**
-   * Returns about the least work for which {@link #widenedFor} has a higher parallelism, if that
-   * would put more cores to work.
-   */
+  /** Returns about the least work for which {@link #widenedFor} would put more cores to work. */
   double bytesToWiden() {
-    if (shards.count() < runner.slots()
-        && runner.shardsOnOffer(MOST_BYTES, shards.partitions()) > shards.count()) {
+    long most = place.mostBytes();
+    if (shards.count() < place.slots() && hasMoreShardsFor(MOST_BYTES)) {
       for (long bytes = SURPRISE * expectedBytes + 1; bytes < MOST_BYTES; bytes *= 2) {
-        if (runner.shardsOnOffer(bytes, shards.partitions()) > shards.count()) {
-          return bytes;
+        if (hasMoreShardsFor(bytes)) {
+          return Math.min(bytes, most);
         }
       }
     }
-    return RowLimit.NEVER;
+    return most < MOST_BYTES ? most : RowLimit.NEVER;
   }
 
-  static Parallelism of(Runner runner, int partitions, ModeChoice choice, long bytes) {
-    int count =
-        choice.isFull()
-            ? runner.roamingShards(bytes, partitions)
-            : runner.shards(bytes, partitions);
-    return new Parallelism(runner, new Shards(count, partitions), bytes);
+  private boolean hasMoreShardsFor(long bytes) {
+    return place.shardsOnOffer(bytes, shards.partitions()) > shards.count();
+  }
+
+  private static Parallelism on(Runner place, int partitions, long bytes) {
+    return new Parallelism(place, new Shards(place.shards(bytes, partitions), partitions), bytes);
   }
 }

@@ -113,7 +113,10 @@ public record Run(
     }
     long shareBytes = pending.share().map(MapShare::bytes).orElse(0L);
     if (shareBytes > 0) {
-      Parallelism wide = Parallelism.of(runner, partitions(), requested, shareBytes);
+      Parallelism wide =
+          requested.isFull()
+              ? Parallelism.onAllMachines(runner, partitions(), shareBytes)
+              : Parallelism.of(runner, partitions(), shareBytes);
       return compute(base, pending, destination, new Launch(requested, wide, false, shareBytes));
     }
     boolean readsAll = requested.isFull() || !pending.replaced().isEmpty();
@@ -122,7 +125,10 @@ public record Run(
             ? pending.bytes() + costsOf(base).kept().bytes()
             : Parallelism.forecastBytes(pending, base, runner.thresholds()) + leastWorkBytes(base);
     long compared = readsAll ? bytes : pending.bytes() + leastWorkBytes(base);
-    Parallelism parallelism = Parallelism.first(runner, partitions(), requested, bytes, compared);
+    Parallelism parallelism =
+        requested.isFull()
+            ? Parallelism.onAllMachines(runner, partitions(), bytes)
+            : Parallelism.first(runner, partitions(), bytes, compared);
     return compute(
         base, pending, destination, new Launch(requested, parallelism, requested.isOpen(), 0));
   }
@@ -131,7 +137,7 @@ public record Run(
   private record Launch(
       ModeChoice choice, Parallelism parallelism, boolean mayTurnFull, long foundBytes) {}
 
-  /** Starts again on more shards, or as a full run, if the changes turn out to need that. */
+  /** Starts again on more machines, or as a full run, if the changes turn out to need that. */
   private RunResult compute(
       State base, PendingInput pending, Destination destination, Launch launch) {
     ModeChoice requested = launch.choice;
@@ -142,9 +148,9 @@ public record Run(
     RunResult.Prelude givenUp;
     Plan plan = Plan.of(job.graph());
     try (StageScheduler stages =
-        open(plan, parallelism.shards(), base, pending, destination, requested.isFull())) {
+        open(plan, parallelism, base, pending, destination, requested.isFull())) {
       Optional<Parallelism> wider =
-          parallelism.widenedFor(choice, likelyBytes(stages.findChangedKeys(), pending));
+          parallelism.widenedFor(likelyBytes(stages.findChangedKeys(), pending));
       long allBytes = 0;
       if (wider.isEmpty()) {
         InputChange delta = stages.fetchChanges();
@@ -152,8 +158,7 @@ public record Run(
           choice = new ModeSelector(costs, delta, SetNames.recordsIn(base)).choose(stages::sample);
         }
         allBytes = delta.work.appliedTo(costs.kept()).bytes();
-        wider =
-            parallelism.widenedFor(choice, choice.isFull() ? allBytes : delta.work.mappedBytes());
+        wider = parallelism.widenedFor(choice.isFull() ? allBytes : delta.work.mappedBytes());
       }
       if (wider.isPresent()) {
         again = new Launch(choice, wider.get(), launch.mayTurnFull, launch.foundBytes);
@@ -171,7 +176,7 @@ public record Run(
         try {
           return stages.apply(choice, guard, pending, afterMaps);
         } catch (FanOutException found) {
-          again = startAfter(found, choice, guard, allBytes);
+          again = startAfter(found, parallelism.place(), choice, guard, allBytes);
         }
       }
       givenUp = stages.givenUp();
@@ -182,13 +187,15 @@ public record Run(
   /** Starts the plan's coordinators, and opens a workflow for its stages. */
   StageScheduler open(
       Plan plan,
-      Shards shards,
+      Parallelism parallelism,
       State base,
       PendingInput pending,
       Destination destination,
       boolean full) {
+    Runner place = parallelism.place();
+    Shards shards = parallelism.shards();
     var context =
-        new Coordinator.Context(store, job, runner, shards, base, destination, irreplaceable);
+        new Coordinator.Context(store, job, place, shards, base, destination, irreplaceable);
     SourceCoordinator<?, ?> source = Plan.startSource(job.graph(), context, pending);
     TaskBuilder tasks =
         new TaskBuilder(
@@ -199,11 +206,11 @@ public record Run(
             destination,
             base,
             full);
-    Workflow workflow = runner.open(job, shards.count());
+    Workflow workflow = place.open(job, shards.count());
     return new StageScheduler(
         tasks,
         source,
-        runner.slots(),
+        place.slots(),
         // A dry run makes no calls, and so shares with nobody.
         limits ->
             destination.isDryRun()
@@ -219,7 +226,7 @@ public record Run(
    * them.
    */
   private Launch startAfter(
-      FanOutException found, ModeChoice choice, FanOutGuard guard, long allBytes) {
+      FanOutException found, Runner place, ModeChoice choice, FanOutGuard guard, long allBytes) {
     String why =
         String.format(
             Locale.ROOT,
@@ -229,13 +236,13 @@ public record Run(
             found.rowsLeft);
     if (found.exceedsFullRun) {
       ModeChoice full = ModeChoice.full(why + ", which cost more than a full run");
-      return new Launch(full, Parallelism.of(runner, partitions(), full, allBytes), false, 0);
+      return new Launch(full, Parallelism.of(place, partitions(), allBytes), false, 0);
     }
     long bytes =
         (long)
             Math.min(
-                Parallelism.MOST_BYTES, (double) found.rowsLeft * guard.thresholds().rowBytes());
-    Parallelism wider = Parallelism.of(runner, partitions(), choice, bytes);
+                Parallelism.MOST_BYTES, (found.rowsLeft + 1.0) * guard.thresholds().rowBytes());
+    Parallelism wider = Parallelism.of(place, partitions(), bytes);
     return new Launch(new ModeChoice(choice.mode(), why), wider, guard.mayTurnFull(), bytes);
   }
 

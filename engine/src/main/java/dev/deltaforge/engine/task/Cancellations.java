@@ -185,13 +185,18 @@ public final class Cancellations {
     }
 
     @Override
-    public int roamingShards(long inputBytes, int partitions) {
-      return runner.roamingShards(inputBytes, partitions);
+    public long mostBytes() {
+      return runner.mostBytes();
     }
 
     @Override
-    public int shardsOnPreferredWorkers(long inputBytes, int partitions) {
-      return runner.shardsOnPreferredWorkers(inputBytes, partitions);
+    public Runner large() {
+      return new CancellableRunner(runner.large());
+    }
+
+    @Override
+    public void growTo(long inputBytes) {
+      runner.growTo(inputBytes);
     }
 
     @Override

@@ -16,27 +16,32 @@ public interface Runner extends AutoCloseable {
   int shards(long inputBytes, int partitions);
 
   /**
-   * As {@link #shards}, for work that probes no saved state, and so is about as quick on any
-   * machine.
-   */
-  default int roamingShards(long inputBytes, int partitions) {
-    return shards(inputBytes, partitions);
-  }
-
-  /**
-   * As {@link #shards}, for work that should stay on the machines that cache the saved state, even
-   * if more machines are idle.
-   */
-  default int shardsOnPreferredWorkers(long inputBytes, int partitions) {
-    return shards(inputBytes, partitions);
-  }
-
-  /**
    * As {@link #shards}, for work that may never come. To answer it, a runner neither asks for
    * machines nor waits for any.
    */
   default int shardsOnOffer(long inputBytes, int partitions) {
     return shards(inputBytes, partitions);
+  }
+
+  /**
+   * Returns the most work, in bytes of input, that is done sooner here than on the {@link #large}
+   * runner. To answer it, a runner starts nothing.
+   */
+  default long mostBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns a view of this runner on all machines, and not only on those that cache the saved
+   * state. Any call to that view may have to start them, so ask it only about work that goes there.
+   */
+  default Runner large() {
+    return this;
+  }
+
+  /** Returns where work on so much input should go: here, or to the {@link #large} runner. */
+  default Runner placeFor(long inputBytes) {
+    return inputBytes > mostBytes() ? large() : this;
   }
 
   /** Returns the most tasks that it runs at once, if that can be fewer than a run's shards. */
@@ -86,6 +91,9 @@ public interface Runner extends AutoCloseable {
   default Runner placedBy(ShardHosts hosts) {
     return this;
   }
+
+  /** Hints that the store is about to hold so much input, which may deserve more caches. */
+  default void growTo(long inputBytes) {}
 
   /** Hints that the next run will probe this state. Returns at once. */
   default void expect(State state) {}

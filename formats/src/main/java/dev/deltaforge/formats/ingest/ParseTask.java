@@ -47,11 +47,13 @@ record ParseTask(int shard, String input, ParseConfig config, List<FileSource> f
       List<FileSource> files,
       Function<List<FileSource>, List<ParsedFile>> here) {
     long bytes = files.stream().mapToLong(FileSource::size).sum();
-    int shards = runner.roamingShards(bytes, files.size());
+    runner.growTo(bytes);
+    Runner all = runner.large();
+    int shards = all.shards(bytes, files.size());
     List<ParseTask> tasks = new ArrayList<>();
     NavigableMap<Integer, List<FileSource>> groups = groupsOf(files, shards);
     groups.forEach((shard, own) -> tasks.add(new ParseTask(shard, input, config, own)));
-    ShardRunner shardRunner = new ShardRunner(runner, job, ProgressTracker.unwatched());
+    ShardRunner shardRunner = new ShardRunner(all, job, ProgressTracker.unwatched());
     List<ParsedFile> parsed = new ArrayList<>();
     for (Result result : shardRunner.run("ingest", shards, tasks).results()) {
       if (result.refusal() == null) {

@@ -11,6 +11,7 @@ import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.engine.state.TaskFiles;
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.store.model.State;
@@ -28,7 +29,8 @@ record AnswerPassRunner(Run run, Destination destination) {
   /** Returns the state with all that the pass wrote, given the segments of its inputs by name. */
   State apply(String name, AnswerPass pass, Map<String, List<Segment>> inputs, State state) {
     long bytes = Segment.bytesOf(inputs.get(AnswerPass.KEYS));
-    Shards shards = new Shards(run.runner().shards(bytes, run.partitions()), run.partitions());
+    Runner place = run.runner().placeFor(bytes);
+    Shards shards = new Shards(place.shards(bytes, run.partitions()), run.partitions());
     long segmentBytes = run.runner().thresholds().compaction().segmentBytes();
     List<PassTask> tasks = new ArrayList<>();
     for (int shard = 0; shard < shards.count(); shard++) {
@@ -41,7 +43,7 @@ record AnswerPassRunner(Run run, Destination destination) {
       return state;
     }
     StateEdit edit = new StateEdit(state);
-    ShardRunner shardRunner = new ShardRunner(run.runner(), run.job(), run.tracker());
+    ShardRunner shardRunner = new ShardRunner(place, run.job(), run.tracker());
     for (List<Addition> written : shardRunner.run(name, shards.count(), tasks).results()) {
       written.forEach(added -> edit.add(added.set(), List.of(added.segment())));
     }

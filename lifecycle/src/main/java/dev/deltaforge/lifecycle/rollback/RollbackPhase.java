@@ -165,8 +165,9 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
     if (bytes == 0) {
       return new Restored(List.of(), Optional.empty());
     }
+    Runner place = runner.placeFor(bytes * EXPANSION);
     Shards shards =
-        new Shards(runner.shards(bytes * EXPANSION, store.partitions()), store.partitions());
+        new Shards(place.shards(bytes * EXPANSION, store.partitions()), store.partitions());
     long segmentBytes = runner.thresholds().compaction().segmentBytes();
     List<RestoreTask> tasks =
         IntStream.range(0, shards.count())
@@ -175,7 +176,7 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
             .filter(task -> !task.differences().isEmpty())
             .toList();
     String name = "restore version " + version;
-    var done = new ShardRunner(runner, job, tracker).run(name, shards.count(), tasks);
+    var done = new ShardRunner(place, job, tracker).run(name, shards.count(), tasks);
     List<RestoreTask.Result> results = done.results();
     RunReport.StageReport stage =
         RunReport.StageReport.of(

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongToIntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +38,7 @@ class ParallelismTest {
 
   private final List<Integer> shardCounts = new ArrayList<>();
   private final AtomicInteger fetchTasks = new AtomicInteger();
+  private final AtomicInteger questionsToAll = new AtomicInteger();
   private JobDriver driver;
 
   @BeforeEach
@@ -46,17 +46,13 @@ class ParallelismTest {
     Store store = Drivers.newStore(folder, 16);
     Runner threads =
         new InterceptingRunner(new ThreadRunner(store.storage(), 4), this::countFetches);
-    Runner twoPreferred =
-        new Cluster(
-            threads,
-            bytes -> bytes > SMALL_RUN ? ALL : PREFERRED_WORKERS,
-            bytes -> PREFERRED_WORKERS,
-            shardCounts);
+    Runner twoPreferred = new Cluster(threads);
     driver = new JobDriver(new Pages(new AtomicLong()), store, twoPreferred);
     driver.submit("pages", Pages.range(0, PAGES, Change::upsert));
     driver.run(Mode.FULL);
     shardCounts.clear();
     fetchTasks.set(0);
+    questionsToAll.set(0);
   }
 
   @AfterEach
@@ -69,6 +65,7 @@ class ParallelismTest {
     recrawl(20);
 
     assertThat(shardCounts).containsExactly(PREFERRED_WORKERS);
+    assertThat(questionsToAll).as("a question would start Spark").hasValue(0);
   }
 
   @Test
@@ -91,21 +88,6 @@ class ParallelismTest {
             "detect changes in pages");
     assertThat(report.tasks().total())
         .isEqualTo(report.stages().stream().mapToInt(RunReport.StageReport::tasks).sum());
-  }
-
-  @Test
-  void aBigRecrawlHasNoShardForAWorkerThatIsAway(@TempDir Path folder) {
-    Store store = Drivers.newStore(folder, 16);
-    LongToIntFunction shards = bytes -> bytes > SMALL_RUN ? ALL - 1 : ALL;
-    Runner oneAway = new Cluster(new ThreadRunner(store.storage(), 4), shards, shards, shardCounts);
-    try (JobDriver other = new JobDriver(new Pages(new AtomicLong()), store, oneAway)) {
-      other.submit("pages", Pages.range(0, PAGES, Change::upsert));
-      other.run(Mode.FULL);
-      other.submit("pages", Pages.range(0, PAGES, page -> Change.upsert(page.relinked())));
-      other.run(Mode.INCREMENTAL);
-    }
-
-    assertThat(shardCounts).containsExactly(ALL - 1, ALL - 1);
   }
 
   @Test
@@ -146,21 +128,32 @@ class ParallelismTest {
     return task.run(context);
   }
 
-  /** Chooses shards by the bytes of work, and notes the shard count of each workflow. */
-  private record Cluster(
-      Runner runner,
-      LongToIntFunction anywhere,
-      LongToIntFunction onPreferred,
-      List<Integer> shardCounts)
-      implements Runner {
-    @Override
-    public int shards(long inputBytes, int partitions) {
-      return anywhere.applyAsInt(inputBytes);
+  /** Leaves large work to all workers, and notes the shard count of each workflow. */
+  private final class Cluster implements Runner {
+    private final Runner runner;
+
+    Cluster(Runner runner) {
+      this.runner = runner;
     }
 
     @Override
-    public int shardsOnPreferredWorkers(long inputBytes, int partitions) {
-      return onPreferred.applyAsInt(inputBytes);
+    public int shards(long inputBytes, int partitions) {
+      return PREFERRED_WORKERS;
+    }
+
+    @Override
+    public long mostBytes() {
+      return SMALL_RUN;
+    }
+
+    @Override
+    public Runner large() {
+      return new ShardsBySize(
+          this,
+          any -> {
+            questionsToAll.incrementAndGet();
+            return ALL;
+          });
     }
 
     @Override

@@ -57,12 +57,12 @@ class WarmUpRunsTest {
 
     @Override
     public int shards(long inputBytes, int partitions) {
-      return 4;
+      return 1;
     }
 
     @Override
-    public int shardsOnPreferredWorkers(long inputBytes, int partitions) {
-      return 1;
+    public Runner large() {
+      return new ShardsBySize(this, any -> 4);
     }
 
     @Override

@@ -31,9 +31,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Runs small work on pairs of workers, and large work on another runner, such as Spark's. The
- * number of shards tells which is which: large work always gets more than the pairs have. Small
- * work goes there too after a {@link Handover}.
+ * Runs work on pairs of workers, and offers another runner, such as Spark's, for {@linkplain #large
+ * large} work. Its own work goes there too while it has no pairs, or after a {@link Handover}.
  */
 public final class ClusterRunner implements Runner {
   /**
@@ -116,30 +115,33 @@ public final class ClusterRunner implements Runner {
 
   @Override
   public int shards(long inputBytes, int partitions) {
-    return isSmall(inputBytes)
-        ? smallShards()
-        : wide(large().shards(inputBytes, partitions), partitions);
-  }
-
-  /** A full run's files should land where the next small run will look for them. */
-  @Override
-  public int roamingShards(long inputBytes, int partitions) {
-    placement.growTo(inputBytes);
-    return wide(large().roamingShards(inputBytes, partitions), partitions);
-  }
-
-  @Override
-  public int shardsOnPreferredWorkers(long inputBytes, int partitions) {
     int small = smallShards();
-    return small > 0 ? small : large.shardsOnPreferredWorkers(inputBytes, partitions);
+    return small > 0 ? small : large.shards(inputBytes, partitions);
   }
 
   @Override
-  public int shardsOnOffer(long inputBytes, int partitions) {
-    if (smallShards() == 0) {
-      return large.shardsOnOffer(inputBytes, partitions);
+  public long mostBytes() {
+    int small = smallShards();
+    if (small == 0) {
+      return Long.MAX_VALUE;
     }
-    return isSmall(inputBytes) ? smallShards() : wide(cores(), partitions);
+    return settings.bytesAShard()
+        * small
+        * (cores() < LEAST_GAIN * small ? WITHOUT_OTHER_WORKERS : 1);
+  }
+
+  /** Its tasks prefer the machines of the owners, whose caches keep what is written there. */
+  @Override
+  public Runner large() {
+    Pairs pairs = placement.view().pairs();
+    return pairs.shards() == 0
+        ? large
+        : large.placedBy((shard, shards) -> Optional.of(hostOf(pairs, shard, shards)));
+  }
+
+  @Override
+  public void growTo(long inputBytes) {
+    placement.growTo(inputBytes);
   }
 
   @Override
@@ -162,8 +164,8 @@ public final class ClusterRunner implements Runner {
   @Override
   public int[] readers(List<FilePosition> positions, int shards) {
     Pairs pairs = placement.view().pairs();
-    if (shards > pairs.shards()) {
-      return large().readers(positions, shards);
+    if (pairs.shards() == 0) {
+      return large.readers(positions, shards);
     }
     long bytes = positions.stream().mapToLong(FilePosition::bytes).sum();
     return ReadLocality.choose(
@@ -203,8 +205,8 @@ public final class ClusterRunner implements Runner {
   @Override
   public Workflow open(JobCode job, int shards) {
     Placement.View now = placement.settle();
-    if (shards > now.pairs().shards()) {
-      return large().open(job, shards);
+    if (now.pairs().shards() == 0) {
+      return large.open(job, shards);
     }
     JobName name = JobName.of(job);
     Optional<String> reason = handover.reasonFor(name.key());
@@ -323,34 +325,11 @@ public final class ClusterRunner implements Runner {
     }
   }
 
-  /** Its tasks prefer the machines of the owners, whose caches keep what is written there. */
-  private Runner large() {
-    Pairs pairs = placement.view().pairs();
-    return pairs.shards() == 0
-        ? large
-        : large.placedBy((shard, shards) -> Optional.of(hostOf(pairs, shard, shards)));
-  }
-
   private static String hostOf(Pairs pairs, int shard, int shards) {
     return pairs.owners().get(pairs.shardAt(shard, shards)).host();
   }
 
   private int smallShards() {
     return placement.view().pairs().shards();
-  }
-
-  private boolean isSmall(long inputBytes) {
-    int small = smallShards();
-    long aShard = small == 0 ? Long.MAX_VALUE : inputBytes / small;
-    return small > 0
-        && (aShard <= settings.bytesAShard()
-            || (aShard / WITHOUT_OTHER_WORKERS <= settings.bytesAShard()
-                && cores() < LEAST_GAIN * small));
-  }
-
-  /** A multiple of the small number keeps each shard's files within one owner's range. */
-  private int wide(int shards, int partitions) {
-    int small = smallShards();
-    return small == 0 ? shards : Math.min(partitions, small * Math.max(2, shards / small));
   }
 }

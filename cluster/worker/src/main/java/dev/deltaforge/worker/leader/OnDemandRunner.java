@@ -26,7 +26,10 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.LoggerFactory;
 
-/** Takes a runner when work needs one, and gives it back once it has long been idle. */
+/**
+ * Takes a runner when work needs one, and gives it back once it has long been idle. So only work
+ * that has been placed here may ask it anything.
+ */
 final class OnDemandRunner implements Runner {
   private static final Duration IDLE = Duration.ofSeconds(60);
 
@@ -124,16 +127,6 @@ final class OnDemandRunner implements Runner {
   @Override
   public int shards(long inputBytes, int partitions) {
     return ask(runner -> runner.shards(inputBytes, partitions));
-  }
-
-  @Override
-  public int roamingShards(long inputBytes, int partitions) {
-    return ask(runner -> runner.roamingShards(inputBytes, partitions));
-  }
-
-  @Override
-  public int shardsOnPreferredWorkers(long inputBytes, int partitions) {
-    return ask(runner -> runner.shardsOnPreferredWorkers(inputBytes, partitions));
   }
 
   @Override

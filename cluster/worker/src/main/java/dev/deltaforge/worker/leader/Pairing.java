@@ -40,7 +40,7 @@ final class Pairing {
   Pairing(Pairs recorded, int partitions, OptionalInt fixedWorkers) {
     this.partitions = partitions;
     this.fixedWorkers = fixedWorkers;
-    pairs = recorded.shards() <= mostShards() ? recorded : Pairs.NONE;
+    pairs = recorded.shards() <= partitions ? recorded : Pairs.NONE;
     isSettled = pairs.shards() > 0;
   }
 
@@ -123,11 +123,6 @@ final class Pairing {
   }
 
   private int shardsOn(long threads) {
-    return Shards.fewest((int) Math.min(threads, mostShards()), partitions);
-  }
-
-  /** Large work is known by having more. */
-  private int mostShards() {
-    return Math.max(1, partitions / 2);
+    return Shards.fewest((int) Math.min(threads, partitions), partitions);
   }
 }

@@ -336,7 +336,7 @@ class SparkRunnerTest {
   void backgroundWorkThatNeverEndsLeavesCoresForARun() throws Exception {
     start();
     Runner background = runner.background().uncached();
-    int shards = background.roamingShards(1L << 40, store.partitions());
+    int shards = background.shards(1L << 40, store.partitions());
     List<Task<String>> tasks =
         IntStream.range(0, shards).<Task<String>>mapToObj(Stuck::new).toList();
     ExecutorService threads = Executors.newCachedThreadPool();
