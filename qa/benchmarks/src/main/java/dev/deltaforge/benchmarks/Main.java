@@ -4,6 +4,7 @@ import dev.deltaforge.benchmarks.auto.AutoCommand;
 import dev.deltaforge.benchmarks.baseline.BaselineCommand;
 import dev.deltaforge.benchmarks.baseline.DuckDbCommand;
 import dev.deltaforge.benchmarks.cluster.BatchRateCommand;
+import dev.deltaforge.benchmarks.cluster.LoadsCommand;
 import dev.deltaforge.benchmarks.cluster.RecrawlCommand;
 import dev.deltaforge.benchmarks.cluster.RevisitsCommand;
 import dev.deltaforge.benchmarks.cluster.SustainedCommand;
@@ -40,6 +41,7 @@ public final class Main {
             .addSubcommand(new ReadsCommand())
             .addSubcommand(new BatchRateCommand())
             .addSubcommand(new RecrawlCommand())
+            .addSubcommand(new LoadsCommand())
             .addSubcommand(new S3Command())
             .addSubcommand(new TicksCommand())
             .addSubcommand(new RevisitsCommand())

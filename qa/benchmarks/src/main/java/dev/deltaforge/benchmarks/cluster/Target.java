@@ -54,6 +54,7 @@ final class Target implements AutoCloseable {
   @Option(names = "--ignore-noise", description = "The job has, or is given, noise=ignore.")
   boolean ignoresNoise;
 
+  private String every = "now";
   private Path folder;
   private Cluster cluster;
 
@@ -62,13 +63,19 @@ final class Target implements AutoCloseable {
     return start(KEPT_VERSIONS, List.of());
   }
 
+  /** As {@link #start()}, for a load that asks for each run. It keeps few versions. */
+  List<String> startWithoutRuns() throws IOException {
+    every = "off";
+    return start(2, List.of());
+  }
+
   /** As {@link #start()}, with a load's own {@code --keep} and settings. */
   List<String> start(int keep, List<String> ownSettings) throws IOException {
     if (!urls.isEmpty()) {
       return urls;
     }
     folder = kept == null ? Files.createTempDirectory("deltaforge-uploads") : kept;
-    var shape = new Cluster.Shape(workers, partitions, "now", keep);
+    var shape = new Cluster.Shape(workers, partitions, every, keep);
     settings.addAll(0, ownSettings);
     cluster = new Cluster(Cli.in(home), folder.resolve("cluster"), shape, settings);
     if (ignoresNoise) {
