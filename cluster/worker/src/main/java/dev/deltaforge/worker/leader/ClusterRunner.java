@@ -3,7 +3,6 @@ package dev.deltaforge.worker.leader;
 import dev.deltaforge.engine.cost.CostModel;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
-import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.SmallRuns;
@@ -14,14 +13,10 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.worker.link.Address;
-import dev.deltaforge.worker.task.FileList;
-import dev.deltaforge.worker.task.FileToCache;
 import dev.deltaforge.worker.task.Messages;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
@@ -53,14 +48,13 @@ public final class ClusterRunner implements Runner {
   private final WorkerPool pool;
   private final Handover handover;
   private final Placement placement;
+  private final FileLists fileLists;
   private final Store store;
   private final SmallRuns settings;
   private final Runner large;
   private final Set<WorkerWorkflow> workflows = Collections.newSetFromMap(new WeakHashMap<>());
   private volatile boolean knowsAState;
   private boolean isClosed;
-  private State expected;
-  private List<Connection> told;
 
   /** Takes over the pool and the runner for large work. */
   public ClusterRunner(
@@ -74,7 +68,8 @@ public final class ClusterRunner implements Runner {
     this.store = store;
     this.settings = settings;
     this.large = large;
-    placement = new Placement(source, pool, store, settings, this::tellHeirs);
+    fileLists = new FileLists(pool, store.partitions());
+    placement = new Placement(source, pool, store, settings, fileLists::tellHeirs);
     handover = new Handover(() -> store.head().number(), () -> afterLoss(source), wait);
   }
 
@@ -198,7 +193,7 @@ public final class ClusterRunner implements Runner {
       large.expect(state);
     } else if (state.bytes() > 0) {
       knowsAState = true;
-      tellFiles(state, placement.settle().pairs());
+      fileLists.tellAll(state, placement.settle().pairs());
     }
   }
 
@@ -284,37 +279,6 @@ public final class ClusterRunner implements Runner {
       // A new application would end that of the next leader.
       LockSupport.parkNanos(TO_LEARN_OF_A_RIVAL.toNanos());
     }
-  }
-
-  /** A worker that is new, or back, should be warm by the next run. */
-  private synchronized void tellHeirs() {
-    if (expected != null && !heardOf(placement.view().pairs()).equals(told)) {
-      tellFiles(expected, placement.view().pairs());
-    }
-  }
-
-  private List<Connection> heardOf(Pairs pairs) {
-    return pairs.owners().stream().map(pool::to).filter(it -> it.link().framesHeard() > 0).toList();
-  }
-
-  private synchronized void tellFiles(State state, Pairs pairs) {
-    expected = state;
-    told = heardOf(pairs);
-    if (pairs.shards() == 0) {
-      return;
-    }
-    Shards shards = new Shards(pairs.shards(), store.partitions());
-    Map<Address, FileList> lists = new HashMap<>();
-    for (FileToCache file : FileToCache.of(state)) {
-      for (int shard : file.shardsIn(shards)) {
-        List<Address> pair = pairs.of(shard);
-        lists.computeIfAbsent(pair.get(0), any -> FileList.empty()).own().add(file);
-        if (pair.size() > 1) {
-          lists.computeIfAbsent(pair.get(1), any -> FileList.empty()).standby().add(file);
-        }
-      }
-    }
-    lists.forEach((worker, files) -> pool.to(worker).link().send(files));
   }
 
   private void stopAll() {

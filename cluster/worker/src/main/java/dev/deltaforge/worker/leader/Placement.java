@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,12 @@ final class Placement implements AutoCloseable {
   private volatile Pairs recorded;
 
   /** {@code chore} runs once a second, on the thread that looks after the workers. */
-  Placement(WorkerSource source, WorkerPool pool, Store store, SmallRuns settings, Runnable chore) {
+  Placement(
+      WorkerSource source,
+      WorkerPool pool,
+      Store store,
+      SmallRuns settings,
+      Consumer<Pairs> chore) {
     this.source = source;
     this.pool = pool;
     record = new PairsRecord(store.storage(), listsAll() ? Folders.PAIRS : Folders.EXECUTOR_PAIRS);
@@ -119,9 +125,9 @@ final class Placement implements AutoCloseable {
     return view;
   }
 
-  private void tend(Runnable chore) {
+  private void tend(Consumer<Pairs> chore) {
     try {
-      chore.run();
+      chore.accept(view().pairs);
       Pairs now;
       synchronized (this) {
         now = refresh().pairs;
