@@ -204,7 +204,7 @@ final class InboxClaim {
         stays
             ? Set.of()
             : storage.confirm(
-                () -> files.stream().filter(file -> mover().secure(file.path())).collect(toSet()));
+                () -> Set.copyOf(storage.select(files, file -> mover().secure(file.path()))));
     for (StoredFile file : files) {
       String rest = file.path().substring(found.length());
       StoredFile source = (asker == Asker.CLIENT ? file.withoutLinks() : file).givenAs(path + rest);

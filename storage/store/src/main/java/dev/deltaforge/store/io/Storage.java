@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -20,6 +21,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The place that holds a store: an {@link ObjectStore}, with what a provider may do better or
@@ -165,17 +167,21 @@ public interface Storage extends ObjectStore {
    * holds. Links are not followed.
    */
   default void walk(String path, Predicate<String> wanted, BiConsumer<String, FileStatus> visitor) {
-    status(path)
-        .ifPresent(
-            status -> {
-              if (status.kind() == FileStatus.Kind.FOLDER) {
-                list(path).stream()
-                    .map(name -> path + "/" + name)
-                    .filter(wanted)
-                    .forEach(child -> walk(child, wanted, visitor));
-              }
-              visitor.accept(path, status);
-            });
+    walk(List.of(path), wanted, visitor);
+  }
+
+  private void walk(
+      List<String> paths, Predicate<String> wanted, BiConsumer<String, FileStatus> visitor) {
+    Iterator<Optional<FileStatus>> found = each(paths, this::status).iterator();
+    for (String path : paths) {
+      Optional<FileStatus> status = found.next();
+      if (status.filter(it -> it.kind() == FileStatus.Kind.FOLDER).isPresent()) {
+        List<String> children =
+            list(path).stream().map(name -> path + "/" + name).filter(wanted).toList();
+        walk(children, wanted, visitor);
+      }
+      status.ifPresent(it -> visitor.accept(path, it));
+    }
   }
 
   /** Describes what lies directly under a prefix, by its {@code wanted} names and in no order. */
@@ -198,6 +204,12 @@ public interface Storage extends ObjectStore {
     return items.stream().map(work).toList();
   }
 
+  /** Returns the items that pass a test, which is made as by {@link #each}. */
+  default <T> List<T> select(List<T> items, Predicate<T> test) {
+    List<Boolean> passed = each(items, test::test);
+    return IntStream.range(0, items.size()).filter(passed::get).mapToObj(items::get).toList();
+  }
+
   /** Lists many folders, several at a time if each listing is a call to a server. */
   default List<List<String>> listEach(List<String> folders) {
     return each(folders, this::list);
@@ -205,7 +217,7 @@ public interface Storage extends ObjectStore {
 
   /** Returns those of the files that are seen to have a writer. */
   default List<String> openForWriting(List<String> files) {
-    return files.stream().filter(this::isUnfinished).toList();
+    return select(files, this::isUnfinished);
   }
 
   /**
