@@ -33,6 +33,11 @@ public record Schemas(Map<String, InputSchema> changed) implements Serializable 
     return parse(store.peekSchemas());
   }
 
+  /** As {@link #in}, but free: they are the newest that this process has read. */
+  public static Schemas known(Store store) {
+    return parse(store.knownSchemas());
+  }
+
   /**
    * Ends the time in which a deployment may replace the schemas freely. The store's first batch is
    * checked against the job after this, and only then accepted. A deployment commits only if the

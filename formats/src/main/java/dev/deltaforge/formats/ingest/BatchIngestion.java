@@ -402,7 +402,13 @@ record BatchIngestion(
   }
 
   private int checkSchemas(List<StagedBatch> files, Input<?> declared) {
-    InputSchema now = Schemas.peek(store).of(declared);
+    // Whoever accepts a handover has just looked, and only these guards may have taken long since.
+    boolean hasJustLooked =
+        upload.outlook().isPresent()
+            && later.isEmpty()
+            && !isSnapshot()
+            && files.stream().noneMatch(it -> hasRevisits(it.lines()));
+    InputSchema now = (hasJustLooked ? Schemas.known(store) : Schemas.peek(store)).of(declared);
     for (StagedBatch file : files) {
       if (file.input().equals(input.name())
           && now.usage().retired().contains(file.schemaVersion())) {

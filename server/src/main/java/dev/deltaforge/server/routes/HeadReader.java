@@ -55,6 +55,7 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
   private final CoalescingReader<Position> position;
   private final CoalescingReader<Long> unconfirmedVersion;
   private final CoalescingReader<Map<String, Instant>> arrivals;
+  private volatile Map.Entry<Long, Instant> lastArrival = Map.entry(0L, Instant.EPOCH);
   private volatile boolean stopping;
 
   /**
@@ -139,13 +140,23 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
     return store.storage().each(List.of(check, read), Supplier::get).get(1);
   }
 
+  /** A batch's entry may be large, so it is read only once. */
+  private Instant arrivalOf(long batch) {
+    Map.Entry<Long, Instant> known = lastArrival;
+    if (known.getKey() != batch) {
+      known = Map.entry(batch, store.batches(batch - 1, batch).get(0).received());
+      lastArrival = known;
+    }
+    return known.getValue();
+  }
+
   /** Reads the version first, so that it never reflects more than was accepted. */
   private Position readPosition() {
     return store.atHead(
         head -> {
           long accepted = store.accepted();
-          long next = head.inputVersion() + 1;
-          Instant since = accepted < next ? null : store.batches(next - 1, next).get(0).received();
+          Instant since =
+              accepted > head.inputVersion() ? arrivalOf(head.inputVersion() + 1) : null;
           Registry registry = store.consumers().peek();
           Optional<DeploymentReport> deployment = new Deployments(store).peekUnderWay(head);
           return new Position(

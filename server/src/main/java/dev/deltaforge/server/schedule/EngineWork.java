@@ -29,6 +29,8 @@ import java.util.function.Function;
 
 /** A leader's work, done by a service that it holds for the whole term, and then closes. */
 public final class EngineWork implements LeaderWork {
+  private static final long FRESH_NANOS = 250_000_000;
+
   private final Store store;
   private final LocalService service;
   private final UnsavedRetention retention;
@@ -37,6 +39,9 @@ public final class EngineWork implements LeaderWork {
   private final Deployments deployments;
   private byte[] seenHolds;
   private Optional<String> approval = Optional.empty();
+
+  private volatile long lastAccepted;
+  private volatile long freshUntilNanos = System.nanoTime();
 
   /** An input version that is known to be published. */
   private final AtomicLong published = new AtomicLong();
@@ -64,9 +69,16 @@ public final class EngineWork implements LeaderWork {
     return head.number() == 0 ? Optional.empty() : Optional.of(head.published());
   }
 
+  /** While this server commits a burst, it knows the log, and a look would only delay the run. */
   @Override
   public long seemsPending() {
-    return Math.max(0, store.peekAccepted() - published.get());
+    long known = store.knownAccepted();
+    if (known != lastAccepted) {
+      freshUntilNanos = System.nanoTime() + FRESH_NANOS;
+    }
+    boolean isFresh = known > published.get() && freshUntilNanos - System.nanoTime() > 0;
+    lastAccepted = isFresh ? known : store.peekAccepted();
+    return Math.max(0, lastAccepted - published.get());
   }
 
   @Override

@@ -91,7 +91,7 @@ public final class Backlog {
     long parts = 0;
     while (taken.size() < most) {
       long from = after + taken.size();
-      for (Batch batch : logs.batches().between(from, endOfRead(from, after + most))) {
+      for (Batch batch : logs.batches().forRun(from, endOfRead(from, after + most))) {
         bytes += batch.recordBytes();
         parts += batch.weight();
         boolean isFull =

@@ -8,6 +8,7 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.PackName;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.CommitLog;
+import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -217,7 +219,19 @@ public final class BatchLog implements AutoCloseable {
 
   /** Returns the batches numbered above {@code after}, up to and with {@code upTo}. */
   public List<Batch> between(long after, long upTo) {
-    List<Batch> batches = stillLogged(after, upTo);
+    return between(after, upTo, slot -> Optional.empty());
+  }
+
+  /**
+   * As {@link #between}, for a run. Its first try does not read back what this process has written,
+   * and so may get batches that have been published and cleaned up since it saw the head.
+   */
+  public List<Batch> forRun(long after, long upTo) {
+    return between(after, upTo, tail::takeOwnBody);
+  }
+
+  private List<Batch> between(long after, long upTo, LongFunction<Optional<byte[]>> knownBody) {
+    List<Batch> batches = stillLogged(after, upTo, knownBody);
     if (batches.size() < upTo - after) {
       throw new DeltaForgeException(
           ErrorCode.EXPIRED,
@@ -246,6 +260,10 @@ public final class BatchLog implements AutoCloseable {
 
   /** As {@link #between}, but leaves out the batches whose entries have been cleaned up. */
   public List<Batch> stillLogged(long after, long upTo) {
+    return stillLogged(after, upTo, slot -> Optional.empty());
+  }
+
+  private List<Batch> stillLogged(long after, long upTo, LongFunction<Optional<byte[]>> knownBody) {
     NavigableMap<Long, BatchEntry> entries = tail.upTo(log.knownHead());
     if (entries.lastEntry().getValue().accepted() < upTo) {
       entries = entries();
@@ -259,7 +277,14 @@ public final class BatchLog implements AutoCloseable {
       long from = Math.max(after, first) - first;
       long to = Math.min(upTo, entry.getValue().accepted()) - first;
       if (from < to) {
-        reads.add(() -> batchesIn(entry.getKey(), (int) from, (int) to));
+        long slot = entry.getKey();
+        reads.add(
+            () ->
+                knownBody
+                    .apply(slot)
+                    .or(() -> log.read(slot, EntryFile::body))
+                    .map(body -> BatchEntry.decodeBody(body).subList((int) from, (int) to))
+                    .orElse(List.of()));
       }
     }
     // A burst of uploads makes dozens of entries, and its run waits for them all.
@@ -362,11 +387,6 @@ public final class BatchLog implements AutoCloseable {
   /** Returns the first two names of a path. An original may lie deeper than the parts do. */
   private static String uploadOf(String path) {
     return String.join("/", List.of(path.split("/")).subList(0, 2));
-  }
-
-  private List<Batch> batchesIn(long slot, int from, int to) {
-    return log.read(slot, file -> BatchEntry.decodeBody(file.body()).subList(from, to))
-        .orElse(List.of());
   }
 
   /** Asks a precondition, and remembers whether that is what kept the batch out. */

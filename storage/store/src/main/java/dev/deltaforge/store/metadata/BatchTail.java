@@ -26,6 +26,8 @@ import java.util.stream.LongStream;
  * them they know every id up to the last entry.
  */
 final class BatchTail implements AutoCloseable {
+  private static final long MOST_BYTES_OF_BODIES = Runtime.getRuntime().maxMemory() / 128;
+
   private final Storage storage;
   private final CommitLog log;
   private final Register<RetentionState> retentionState;
@@ -37,6 +39,10 @@ final class BatchTail implements AutoCloseable {
   /** By the last batch of each entry that has further parts, their running count before it. */
   private final NavigableMap<Long, Long> furtherPartsBefore = new TreeMap<>();
 
+  /** By slot, the bodies of the last entries that this process has written. */
+  private final NavigableMap<Long, byte[]> ownBodies = new TreeMap<>();
+
+  private long bytesOfBodies;
   private long furtherParts;
   private ArchivedIds archived = ArchivedIds.NONE;
   private volatile ArchiveReader archive;
@@ -90,10 +96,22 @@ final class BatchTail implements AutoCloseable {
   }
 
   /** Takes in an entry that this process has just committed. */
-  synchronized void appended(long slot, BatchEntry entry) {
+  synchronized void appended(long slot, BatchEntry entry, byte[] body) {
     if (slot == nextSlot() && slot != log.firstSpared(slot)) {
       add(slot, entry);
     }
+    ownBodies.put(slot, body);
+    bytesOfBodies += body.length;
+    while (bytesOfBodies > MOST_BYTES_OF_BODIES) {
+      bytesOfBodies -= ownBodies.pollFirstEntry().getValue().length;
+    }
+  }
+
+  /** Returns an entry's body once, if this process has lately written it. */
+  synchronized Optional<byte[]> takeOwnBody(long slot) {
+    Optional<byte[]> body = Optional.ofNullable(ownBodies.remove(slot));
+    bytesOfBodies -= body.map(it -> it.length).orElse(0);
+    return body;
   }
 
   /** Returns the entries that are not archived, up to a confirmed slot or beyond. */

@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: an id is accepted at most once, and never for a request that was refused under it.
  * An entry is built from all the entries before its slot, and is built anew after each lost race.
+ *
+ * <p>No proposal is answered before its entry has a witness, but the next entry does not wait for
+ * that.
  */
 final class GroupCommitter {
   private static final long LONGEST_PAUSE_NANOS = 100_000_000;
@@ -47,12 +50,19 @@ final class GroupCommitter {
 
   private final BatchTail tail;
   private final BatchGate gate;
-  private final CoalescedCall<Proposal, Map<String, Receipt>> commits =
-      new CoalescedCall<>(this::commitInTurn);
+  private final CoalescedCall<Proposal, Commit> commits = new CoalescedCall<>(this::commitInTurn);
   private final SlowWriterPriority rightOfWay;
   private long pauseNanos;
-  private long lastWon = -1;
-  private long entriesInARow = ENTRIES_TO_BE_ALONE;
+
+  /** Whether the next commit follows at once on one that has won, and no rival is known. */
+  private boolean knowsHead;
+
+  // These only decide who waits, so their updates may race.
+  private volatile long lastWon = -1;
+  private volatile long inARowSince = -ENTRIES_TO_BE_ALONE;
+
+  /** The receipts by id, and what is left to do before anyone is told of them. */
+  private record Commit(Map<String, Receipt> receipts, Optional<Witness> witness) {}
 
   GroupCommitter(Storage storage, CommitLog log, BatchTail tail, BatchGate gate) {
     this.gate = gate;
@@ -67,7 +77,9 @@ final class GroupCommitter {
    * the proposal is refused.
    */
   Optional<Receipt> offer(Proposal proposal) {
-    return Optional.ofNullable(commits.join(proposal).get(proposal.id()));
+    Commit commit = commits.join(proposal);
+    commit.witness().ifPresent(Witness::leave);
+    return Optional.ofNullable(commit.receipts().get(proposal.id()));
   }
 
   /** Returns once the log accepts no more uploads with a number below {@code fence}. */
@@ -112,7 +124,7 @@ final class GroupCommitter {
       if (isDone.test(before)) {
         return;
       }
-      append(last.getKey() + 1, next.apply(before), List.of());
+      append(last.getKey() + 1, next.apply(before), List.of()).ifPresent(Witness::leave);
     }
   }
 
@@ -135,9 +147,10 @@ final class GroupCommitter {
 
   private boolean tryToAppend(Function<BatchEntry, Optional<BatchEntry>> next) {
     Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
-    return next.apply(last.getValue())
-        .map(entry -> append(last.getKey() + 1, entry, List.of()))
-        .orElse(true);
+    Optional<BatchEntry> entry = next.apply(last.getValue());
+    Optional<Witness> won = entry.flatMap(it -> append(last.getKey() + 1, it, List.of()));
+    won.ifPresent(Witness::leave);
+    return entry.isEmpty() || won.isPresent();
   }
 
   /**
@@ -145,7 +158,7 @@ final class GroupCommitter {
    * every next slot. So while more proposals wait here, it pauses for up to the time of one commit,
    * to give other processes a turn. A process that has lately been the only writer does not.
    */
-  private Map<String, Receipt> commitInTurn(List<Proposal> proposals) {
+  private Commit commitInTurn(List<Proposal> proposals) {
     LockSupport.parkNanos(pauseNanos);
     rightOfWay.beforeCommit();
     try {
@@ -155,15 +168,17 @@ final class GroupCommitter {
     }
   }
 
-  private Map<String, Receipt> commitUntilWon(List<Proposal> proposals) {
+  private Commit commitUntilWon(List<Proposal> proposals) {
     while (true) {
       long start = System.nanoTime();
-      Optional<Map<String, Receipt>> receipts = tryCommit(proposals);
-      if (receipts.isPresent()) {
+      Optional<Commit> commit = tryCommit(proposals);
+      if (commit.isPresent()) {
         long took = Math.min(System.nanoTime() - start, LONGEST_PAUSE_NANOS);
-        boolean yields = commits.hasQueue() && entriesInARow < ENTRIES_TO_BE_ALONE;
-        pauseNanos = yields ? ThreadLocalRandom.current().nextLong(took + 1) : 0;
-        return receipts.get();
+        boolean isBusy = commits.hasQueue();
+        boolean isAlone = lastWon - inARowSince >= ENTRIES_TO_BE_ALONE;
+        pauseNanos = isBusy && !isAlone ? ThreadLocalRandom.current().nextLong(took + 1) : 0;
+        knowsHead = isBusy && isAlone && commit.get().witness().isPresent();
+        return commit.get();
       }
       // Catching up before the next try confirms the head leaves rivals less time to get in.
       tail.advanceTo(log.knownHead());
@@ -171,10 +186,15 @@ final class GroupCommitter {
     }
   }
 
-  /** Returns the receipts by id, or nothing after a lost race. */
-  private Optional<Map<String, Receipt>> tryCommit(List<Proposal> proposals) {
+  /**
+   * Returns nothing after a lost race. To win a slot shows that the entry before it was the last,
+   * so a commit that {@link #knowsHead} need not ask first.
+   */
+  private Optional<Commit> tryCommit(List<Proposal> proposals) {
     long known = log.knownHead();
-    Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
+    boolean guesses = knowsHead;
+    knowsHead = false;
+    Map.Entry<Long, BatchEntry> last = tail.advanceTo(guesses ? known : log.head());
     if (known >= 0 && last.getKey() > known + 1) {
       // Busy rivals have likely gone on while their entries were read.
       last = tail.advanceTo(log.head());
@@ -240,7 +260,8 @@ final class GroupCommitter {
             before.sourceFences(),
             null);
     if (added.isEmpty() && refused.isEmpty()) {
-      return Optional.of(receipts);
+      // Without an entry, nothing has shown that the guess was right.
+      return guesses ? tryCommit(proposals) : Optional.of(new Commit(receipts, Optional.empty()));
     }
     gate.requireUnsealed(before);
 
@@ -249,14 +270,8 @@ final class GroupCommitter {
         || !batches.stream().allMatch(it -> it.content().startsWith(Batch.AUTOMATIC_QUARANTINE))) {
       gate.requireNotFollowing();
     }
-    if (!append(last.getKey() + 1, entry, batches)) {
-      entriesInARow = 0;
-      return Optional.empty();
-    }
-
-    entriesInARow = lastWon < 0 || lastWon == last.getKey() ? entriesInARow + 1 : 0;
-    lastWon = last.getKey() + 1;
-    return Optional.of(receipts);
+    return append(last.getKey() + 1, entry, batches)
+        .map(witness -> new Commit(receipts, Optional.of(witness)));
   }
 
   /** Returns how many of the batches name each pack. */
@@ -307,7 +322,8 @@ final class GroupCommitter {
     return uploads;
   }
 
-  private boolean append(long slot, BatchEntry entry, List<Batch> batches) {
+  /** Returns nothing after a lost race. */
+  private Optional<Witness> append(long slot, BatchEntry entry, List<Batch> batches) {
     // A first try, or one after a lost race, is the likeliest to lose, and a look would add to
     // that.
     // If it takes a lost entry's place, the slot has two witnesses afterwards.
@@ -315,29 +331,52 @@ final class GroupCommitter {
     if (looksFirst) {
       log.checkWitnesses(slot - 1, slot);
     }
-    boolean won =
-        log.append(slot, SavedJson.write(entry), BatchEntry.encodeBody(batches))
-            == CommitLog.Outcome.WON;
+    byte[] body = BatchEntry.encodeBody(batches);
+    boolean won = log.append(slot, SavedJson.write(entry), body) == CommitLog.Outcome.WON;
     looksLate = !won;
-    if (won) {
-      tail.appended(slot, entry);
-      leaveWitness(slot, batches);
-      if (!looksFirst) {
-        log.checkWitnesses(slot, slot);
-      }
+    if (!won || (lastWon >= 0 && lastWon != slot - 1)) {
+      inARowSince = slot;
     }
-    return won;
+    if (!won) {
+      return Optional.empty();
+    }
+    lastWon = slot;
+    tail.appended(slot, entry, body);
+    Witness witness = new Witness(slot, !batches.isEmpty());
+    if (!looksFirst) {
+      witness.leave();
+      log.checkWitnesses(slot, slot);
+    }
+    return Optional.of(witness);
   }
 
-  /** An entry without batches needs one only to show that it has taken a lost entry's place. */
-  private void leaveWitness(long slot, List<Batch> batches) {
-    try {
-      if (!batches.isEmpty() || log.hasWitness(slot)) {
-        log.leaveWitness(slot);
+  /** The witness of an entry that has won. The first who comes leaves it, and the others wait. */
+  private final class Witness {
+    private final long slot;
+    private final boolean hasBatches;
+    private boolean wasTried;
+
+    Witness(long slot, boolean hasBatches) {
+      this.slot = slot;
+      this.hasBatches = hasBatches;
+    }
+
+    /** An entry without batches needs one only to show that it has taken a lost entry's place. */
+    synchronized void leave() {
+      boolean interrupted = Thread.interrupted();
+      try {
+        if (!wasTried && (hasBatches || log.hasWitness(slot))) {
+          log.leaveWitness(slot);
+        }
+      } catch (DeltaForgeException e) {
+        // The batches are accepted, and their producers must be told so.
+        LoggerFactory.getLogger(GroupCommitter.class).debug("Entry {} has no witness.", slot, e);
+      } finally {
+        wasTried = true;
+        if (interrupted) {
+          Thread.currentThread().interrupt();
+        }
       }
-    } catch (DeltaForgeException e) {
-      // The batches are accepted, and their producers must be told so.
-      LoggerFactory.getLogger(GroupCommitter.class).debug("Entry {} has no witness.", slot, e);
     }
   }
 
