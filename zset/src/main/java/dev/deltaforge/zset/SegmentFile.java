@@ -6,6 +6,7 @@ import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.NewFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A file that segments are written into, several at a time and from several threads if need be. It
@@ -24,6 +25,18 @@ public final class SegmentFile implements AutoCloseable {
   public SegmentFile(FileIO files, String path) {
     this.files = files;
     this.path = path;
+  }
+
+  /** Returns {@link FileIO#createAhead}, for a file that an instance is to write. */
+  public static Optional<NewFile> createAhead(FileIO files, String path) {
+    return files.createAhead(path, MAGIC.clone());
+  }
+
+  /** Has the storage make the file now, if that shortens {@link #finish}. */
+  public synchronized void openAhead() {
+    if (file == null) {
+      createAhead(files, path).ifPresent(this::begin);
+    }
   }
 
   /** Starts a segment. */
@@ -115,12 +128,16 @@ public final class SegmentFile implements AutoCloseable {
 
   private long reserve(int length) {
     if (file == null) {
-      file = files.create(path);
-      file.write(MAGIC, 0, MAGIC.length);
-      size = MAGIC.length;
+      begin(files.create(path));
     }
     size += length;
     return size - length;
+  }
+
+  private void begin(NewFile empty) {
+    file = empty;
+    file.write(MAGIC, 0, MAGIC.length);
+    size = MAGIC.length;
   }
 
   private void flush() {

@@ -11,34 +11,48 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.ipc.Client;
 import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.RpcInvocationHandler;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps new blocks away from slow DataNodes, but never at the cost of a replica or of a zone.
  * Hadoop's streams let a writer neither see nor shun DataNodes, so this stands between them and the
- * NameNode, and adds to the exclusions of each request for a block. Thread-safe.
+ * NameNode, and adds to the exclusions of each request for a block. It also notes where each file
+ * went, so that its writer need not ask. Thread-safe.
  */
 final class BlockPlacer implements RpcInvocationHandler {
+  /** At the level {@code debug}, it has a line for each call to the NameNode. */
+  private static final Logger LOG = LoggerFactory.getLogger(BlockPlacer.class);
+
   private static final int MOST_AVOIDED = 24;
   private static final int MOST_RIVALS = 2;
   private static final Duration ROOM_KNOWN_FOR = Duration.ofSeconds(30);
+  private static final Set<String> OF_A_WRITER = Set.of("addBlock", "fsync", "complete");
 
   // The places of the arguments of ClientProtocol.addBlock.
   private static final int PATH = 0;
   private static final int CLIENT = 1;
   private static final int EXCLUDED = 3;
+  private static final int PREVIOUS = 2;
   private static final int FILE_ID = 4;
+
+  // And of ClientProtocol.complete.
+  private static final int LAST = 2;
+  private static final int COMPLETED_ID = 3;
 
   /** The DataNodes of a file's latest block. */
   static final class Pipeline {
@@ -50,8 +64,32 @@ final class BlockPlacer implements RpcInvocationHandler {
     /** Leaves the choice to the NameNode alone. */
     private volatile boolean avoidsNone;
 
+    /** Null, unless the latest block is the first too. */
+    private volatile ExtendedBlock onlyBlock;
+
+    /** Null until the DataNodes have acknowledged the file's end. */
+    private volatile End end;
+
     List<DatanodeInfo> nodes() {
       return nodes;
+    }
+
+    /** Returns whether its writer waits for the NameNode, as that of any other pipeline would. */
+    boolean awaitsNameNode() {
+      return nodes.isEmpty() || end != null;
+    }
+
+    Optional<End> end() {
+      return Optional.ofNullable(end);
+    }
+
+    /** A pipeline that loses a DataNode goes on under a new stamp. */
+    private void endWith(ExtendedBlock last, long fileId) {
+      boolean isIntact =
+          last != null
+              && last.equals(onlyBlock)
+              && last.getGenerationStamp() == onlyBlock.getGenerationStamp();
+      end = new End(fileId, isIntact ? nodes : List.of());
     }
 
     void keepOff(List<Pipeline> stalled) {
@@ -60,6 +98,13 @@ final class BlockPlacer implements RpcInvocationHandler {
       avoidsNone = stalled.size() > MOST_RIVALS;
     }
   }
+
+  /**
+   * What a writer knows of its file without asking.
+   *
+   * @param holders DataNodes that have each acknowledged all of it. There may be others
+   */
+  record End(long fileId, List<DatanodeInfo> holders) {}
 
   /** How many DataNodes the cluster can do without, as the last short pipeline has shown. */
   private record Room(int nodes, long untilNanos) {}
@@ -93,8 +138,7 @@ final class BlockPlacer implements RpcInvocationHandler {
               new Class<?>[] {ClientProtocol.class},
               placer));
     } catch (ReflectiveOperationException e) {
-      LoggerFactory.getLogger(BlockPlacer.class)
-          .warn("With this release of Hadoop, writes cannot keep away from slow DataNodes.", e);
+      LOG.warn("With this release of Hadoop, writes cannot keep away from slow DataNodes.", e);
     }
     return placer;
   }
@@ -110,12 +154,19 @@ final class BlockPlacer implements RpcInvocationHandler {
 
   @Override
   public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
-    Pipeline pipeline = method.getName().equals("addBlock") ? byPath.get(arguments[PATH]) : null;
+    Pipeline pipeline = OF_A_WRITER.contains(method.getName()) ? byPath.get(arguments[PATH]) : null;
     if (pipeline == null) {
+      return call(method, arguments);
+    } else if (method.getName().equals("fsync")) {
+      // A block's first flush has it journalled, which addBlock has done already.
+      return null;
+    } else if (method.getName().equals("complete")) {
+      pipeline.endWith((ExtendedBlock) arguments[LAST], (Long) arguments[COMPLETED_ID]);
       return call(method, arguments);
     }
     LocatedBlock block =
         addBlock(method, arguments, pipeline.avoidsNone ? List.of() : toAvoid(pipeline));
+    pipeline.onlyBlock = arguments[PREVIOUS] == null ? new ExtendedBlock(block.getBlock()) : null;
     zonesWanted.accumulateAndGet(Math.min(replicas, zonesOf(block)), Math::max);
     pipeline.nodes = List.of(block.getLocations());
     return block;
@@ -192,10 +243,16 @@ final class BlockPlacer implements RpcInvocationHandler {
   }
 
   private Object call(Method method, Object[] arguments) throws Throwable {
+    long start = System.nanoTime();
     try {
       return method.invoke(nameNode, arguments);
     } catch (InvocationTargetException e) {
       throw e.getCause();
+    } finally {
+      if (LOG.isDebugEnabled()) {
+        long micros = (System.nanoTime() - start) / 1000;
+        LOG.debug("{} {} {} us", method.getName(), arguments == null ? "" : arguments[0], micros);
+      }
     }
   }
 }

@@ -128,7 +128,7 @@ record Hdfs(
 
   /** Returns the directory, if it exists, under a path that follows it when it is renamed. */
   Optional<Hdfs> byInode() {
-    return call("look for", "", Optional.<Long>empty(), () -> Optional.of(status("").getFileId()))
+    return call("look for", "", Optional.<Long>empty(), () -> Optional.of(idOf("")))
         .map(id -> client.makeQualified(new Path("/.reserved/.inodes/" + id)))
         .map(held -> new Hdfs(client, held, failoversAtBarrier, router, owner));
   }
@@ -212,12 +212,18 @@ record Hdfs(
 
   /** Renames, and returns once that is in the journal. */
   void rename(String from, String to, Options.Rename ifTaken) throws IOException {
+    rename(from, () -> idOf(from), to, ifTaken);
+  }
+
+  /** As the other {@code rename}, for a caller that may know the file's id. */
+  void rename(String from, Call<Long> fileId, String to, Options.Rename ifTaken)
+      throws IOException {
     requireNameNodeFor(to);
     while (true) {
       long failovers = CountedFailovers.count();
-      long id = status(from).getFileId();
+      long id = fileId.make();
       client.rename(resolve(from), resolve(to), ifTaken);
-      if (isJournalled(failovers, to, () -> status(to).getFileId() == id)) {
+      if (isJournalled(failovers, to, () -> idOf(to) == id)) {
         return;
       }
     }
@@ -227,6 +233,10 @@ record Hdfs(
     boolean exists = client.mkdir(resolve(folder), FsPermission.getDirDefault());
     owner.bequeath(this, folder);
     return exists;
+  }
+
+  long idOf(String path) throws IOException {
+    return status(path).getFileId();
   }
 
   HdfsFileStatus status(String path) throws IOException {

@@ -1,7 +1,6 @@
 package dev.deltaforge.hdfs;
 
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.hdfs.SpeculativeWrite.Then;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.FileStatus.Kind;
@@ -41,6 +40,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.security.AccessControlException;
@@ -61,6 +61,7 @@ final class HdfsStorage implements FolderStorage {
   private final ParallelCalls calls = new ParallelCalls(threads, 16);
   private final HedgedReads reads;
   private final HedgedWrites hedged;
+  private final StagedFiles staging;
   private final DataNodeProbe dataNodes;
   private final Set<String> marked = ConcurrentHashMap.newKeySet();
   private Future<Long> countingLost;
@@ -84,6 +85,7 @@ final class HdfsStorage implements FolderStorage {
     reads = new HedgedReads(hdfs, threads, slow);
     dataNodes = new DataNodeProbe(hdfs);
     hedged = new HedgedWrites(hdfs, threads, reads, slow);
+    staging = new StagedFiles(hedged);
   }
 
   @Override
@@ -94,6 +96,16 @@ final class HdfsStorage implements FolderStorage {
   @Override
   public NewFile create(String path) {
     return new HdfsWriter(hdfs, hedged, threads, path);
+  }
+
+  @Override
+  public Optional<NewFile> createAhead(String path, byte[] start) {
+    return Optional.of(new HdfsWriter(hdfs, hedged, threads, path).openedAhead(start));
+  }
+
+  @Override
+  public void expectPut(String path, byte[] start) {
+    staging.expect(path, start);
   }
 
   @Override
@@ -133,15 +145,17 @@ final class HdfsStorage implements FolderStorage {
         path,
         false,
         () -> {
-          String staged =
-              hedged
-                  .write(SpeculativeWrite.stagingName(path), content, content.length, Then.FINISH)
-                  .path();
-          boolean put = condition.getAsBoolean() && rename(staged, path);
-          if (!put) {
-            hdfs.client().delete(hdfs.resolve(staged), false);
+          SyncedFile staged = staging.write(path, content);
+          try {
+            if (condition.getAsBoolean()) {
+              staged.rename(path, Options.Rename.NONE);
+              return true;
+            }
+          } catch (FileAlreadyExistsException taken) {
+            // Another writer has won.
           }
-          return put;
+          staged.deleteQuietly();
+          return false;
         });
   }
 
@@ -208,11 +222,7 @@ final class HdfsStorage implements FolderStorage {
   @Override
   public void replace(String path, byte[] content) {
     try {
-      String staged =
-          hedged
-              .write(SpeculativeWrite.stagingName(path), content, content.length, Then.FINISH)
-              .path();
-      hdfs.rename(staged, path, Options.Rename.OVERWRITE);
+      staging.write(path, content).rename(path, Options.Rename.OVERWRITE);
     } catch (IOException e) {
       throw hdfs.failure("replace", path, e);
     }
@@ -256,7 +266,7 @@ final class HdfsStorage implements FolderStorage {
   }
 
   private String markOf(String folder) {
-    return MARK + hdfs.call("look for", folder, 0L, () -> hdfs.status(folder).getFileId());
+    return MARK + hdfs.call("look for", folder, 0L, () -> hdfs.idOf(folder));
   }
 
   @Override
@@ -317,6 +327,7 @@ final class HdfsStorage implements FolderStorage {
     // The uploads of a burst share packs, so each file is located once.
     Map<String, LongSummaryStatistics> spans =
         positions.stream()
+            .filter(it -> hedged.holdersOf(it.path()).isEmpty())
             .collect(
                 Collectors.groupingBy(
                     FilePosition::path, Collectors.summarizingLong(FilePosition::position)));
@@ -326,7 +337,18 @@ final class HdfsStorage implements FolderStorage {
                 List.copyOf(spans.keySet()), path -> Map.entry(path, locate(path, spans.get(path))))
             .stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-    return positions.stream().map(it -> holdersAt(it.position(), blocks.get(it.path()))).toList();
+    return positions.stream()
+        .map(
+            it ->
+                blocks.containsKey(it.path())
+                    ? holdersAt(it.position(), blocks.get(it.path()))
+                    : hedged.holdersOf(it.path()).stream())
+        .map(
+            holders ->
+                holders
+                    .flatMap(holder -> Stream.of(holder.getHostName(), holder.getIpAddr()))
+                    .collect(Collectors.toSet()))
+        .toList();
   }
 
   @Override
@@ -430,6 +452,7 @@ final class HdfsStorage implements FolderStorage {
 
   @Override
   public void close() {
+    staging.discardAll();
     threads.shutdown();
     try {
       hdfs.client().close();
@@ -452,13 +475,11 @@ final class HdfsStorage implements FolderStorage {
     return hdfs.call("locate", path, List.of(), () -> hdfs.blocks(path, span.getMin(), length));
   }
 
-  private static Set<String> holdersAt(long position, List<LocatedBlock> blocks) {
+  private static Stream<DatanodeInfo> holdersAt(long position, List<LocatedBlock> blocks) {
     return blocks.stream()
         .filter(it -> it.getStartOffset() <= position)
         .filter(it -> position < it.getStartOffset() + it.getBlockSize())
-        .flatMap(block -> Stream.of(block.getLocations()))
-        .flatMap(holder -> Stream.of(holder.getHostName(), holder.getIpAddr()))
-        .collect(Collectors.toSet());
+        .flatMap(block -> Stream.of(block.getLocations()));
   }
 
   private boolean deleteIn(Hdfs place, String path) {

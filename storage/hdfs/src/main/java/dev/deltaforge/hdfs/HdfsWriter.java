@@ -1,13 +1,16 @@
 package dev.deltaforge.hdfs;
 
+import dev.deltaforge.hdfs.SpeculativeWrite.Piece;
 import dev.deltaforge.hdfs.SpeculativeWrite.Then;
 import dev.deltaforge.zset.io.NewFile;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.fs.Options;
 
 /**
@@ -31,11 +34,20 @@ final class HdfsWriter implements NewFile {
   /** The write of a one-piece file, if it goes on in the background. */
   private Future<?> finishing;
 
+  /** Whoever takes it from here must write or discard it. */
+  private final AtomicReference<OpenedAhead> ahead = new AtomicReference<>();
+
   HdfsWriter(Hdfs hdfs, HedgedWrites hedged, ExecutorService threads, String path) {
     this.threads = threads;
     this.hdfs = hdfs;
     this.hedged = hedged;
     this.path = path;
+  }
+
+  /** See {@link dev.deltaforge.zset.io.FileIO#createAhead}. */
+  HdfsWriter openedAhead(byte[] start) {
+    ahead.set(hedged.openAhead(path, start));
+    return this;
   }
 
   @Override
@@ -81,7 +93,7 @@ final class HdfsWriter implements NewFile {
     try {
       SyncedFile whole;
       if (sent == null) {
-        whole = hedged.writeInTurn(path, held, heldBytes, Then.FINISH);
+        whole = sendFirst(Then.FINISH);
       } else {
         SyncedFile open = awaitSent();
         sent = null;
@@ -89,8 +101,9 @@ final class HdfsWriter implements NewFile {
       }
       if (!whole.path().equals(path)) {
         // The slow first attempt loses its file, or finds the name taken: it cannot harm this one.
-        hdfs.rename(whole.path(), path, Options.Rename.OVERWRITE);
+        whole.rename(path, Options.Rename.OVERWRITE);
       }
+      hedged.noteHolders(path, whole);
     } catch (IOException e) {
       throw hdfs.failure("finish", path, e);
     }
@@ -98,6 +111,7 @@ final class HdfsWriter implements NewFile {
 
   @Override
   public void close() {
+    takeAhead().ifPresent(OpenedAhead::discard);
     if (finishing != null) {
       finishing.cancel(true);
     }
@@ -119,8 +133,7 @@ final class HdfsWriter implements NewFile {
     try {
       sent =
           sent == null
-              ? CompletableFuture.completedFuture(
-                  hedged.writeInTurn(path, held, heldBytes, Then.WRITE_ON))
+              ? CompletableFuture.completedFuture(sendFirst(Then.WRITE_ON))
               : hedged.extendInBackground(path, awaitSent(), held, heldBytes);
     } catch (IOException e) {
       throw hdfs.failure("write", path, e);
@@ -128,6 +141,14 @@ final class HdfsWriter implements NewFile {
     // An attempt that lost may still be reading the old buffer.
     held = new byte[LATER_PIECE_BYTES];
     heldBytes = 0;
+  }
+
+  private SyncedFile sendFirst(Then then) throws IOException {
+    return hedged.writeInTurn(path, takeAhead(), new Piece(0, held, heldBytes, then));
+  }
+
+  private Optional<OpenedAhead> takeAhead() {
+    return Optional.ofNullable(ahead.getAndSet(null));
   }
 
   private SyncedFile awaitSent() throws IOException {

@@ -1,11 +1,15 @@
 package dev.deltaforge.hdfs;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.hdfs.SpeculativeWrite.CatchUp;
 import dev.deltaforge.hdfs.SpeculativeWrite.Patience;
 import dev.deltaforge.hdfs.SpeculativeWrite.Piece;
 import dev.deltaforge.hdfs.SpeculativeWrite.Then;
 import dev.deltaforge.hdfs.SpeculativeWrite.Writers;
 import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -13,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 
 /**
  * Writes small files and the pieces of large ones, and hedges a slow write with a speculative
@@ -30,6 +35,7 @@ final class HedgedWrites {
   private static final int WRITES_AT_ONCE = 32;
   private static final int COPIES_AT_ONCE = 8;
   private static final int COPIED_BYTES_A_MILLI = 64 << 10;
+  private static final int HOLDERS_KEPT = 256;
 
   private final Hdfs hdfs;
   private final Executor threads;
@@ -41,6 +47,10 @@ final class HedgedWrites {
   private final HedgedReads reads;
   private final long leastDelayMillis;
 
+  /** The DataNodes of the files that were written lately, by path. A pack's are soon asked for. */
+  private final Cache<String, List<DatanodeInfo>> holders =
+      Caffeine.newBuilder().maximumSize(HOLDERS_KEPT).executor(Runnable::run).build();
+
   HedgedWrites(Hdfs hdfs, Executor threads, HedgedReads reads, SlowDataNodes slow) {
     writers = new Writers(hdfs, threads, BlockPlacer.installIn(hdfs, slow), slow);
     leastDelayMillis = hdfs.duration("hedge-write-after").toMillis();
@@ -49,15 +59,29 @@ final class HedgedWrites {
     this.threads = threads;
   }
 
+  OpenedAhead openAhead(String path, byte[] start) {
+    return new OpenedAhead(writers, path, start);
+  }
+
+  void noteHolders(String path, SyncedFile finished) {
+    holders.put(path, finished.holders());
+  }
+
+  /** Returns where this client has lately written a whole file, or nothing. */
+  List<DatanodeInfo> holdersOf(String path) {
+    return Objects.requireNonNullElse(holders.getIfPresent(path), List.of());
+  }
+
   /** As {@link #write}, but waits its turn. Log entries do not, since many wait for each. */
-  SyncedFile writeInTurn(String path, byte[] bytes, int length, Then then) throws IOException {
+  SyncedFile writeInTurn(String path, Optional<OpenedAhead> ahead, Piece first) throws IOException {
     try {
       turns.acquire();
     } catch (InterruptedException e) {
+      ahead.ifPresent(OpenedAhead::discard);
       throw Hdfs.interrupted();
     }
     try {
-      return write(path, bytes, length, then);
+      return write(path, ahead, first);
     } finally {
       turns.release();
     }
@@ -65,11 +89,19 @@ final class HedgedWrites {
 
   /**
    * Returns the file that holds the bytes: {@code path}, or a speculative attempt's in its folder.
+   * It takes over the file that was opened ahead at that path, if any.
    */
-  SyncedFile write(String path, byte[] bytes, int length, Then then) throws IOException {
-    var patience = new Patience(HedgedReads.scaledTo(length, leastDelayMillis), leastDelayMillis);
-    return new SpeculativeWrite(writers, path, new Piece(bytes, length, then), usualMillis)
-        .run(Optional.empty(), CatchUp.NOTHING, patience);
+  SyncedFile write(String path, Optional<OpenedAhead> ahead, Piece first) throws IOException {
+    var patience =
+        new Patience(HedgedReads.scaledTo(first.length(), leastDelayMillis), leastDelayMillis);
+    var write = new SpeculativeWrite(writers, path, first, usualMillis);
+    if (ahead.isEmpty()) {
+      return write.run(patience);
+    } else if (!ahead.get().fits(first.bytes(), first.length())) {
+      ahead.get().discard();
+      throw new IllegalArgumentException(path + " does not begin as it was announced.");
+    }
+    return write.run(ahead.get().pipeline(), ahead.get()::await, CatchUp.NOTHING, patience);
   }
 
   /**
@@ -83,9 +115,11 @@ final class HedgedWrites {
     // Such a piece may wait for a whole block to be synced, and a speculative attempt has the
     // prefix to copy.
     long hedgeDelay = 2 * leastDelayMillis + prefix.length() / COPIED_BYTES_A_MILLI;
-    return new SpeculativeWrite(writers, path, new Piece(bytes, length, then), usualLaterMillis)
+    var piece = new Piece(prefix.length(), bytes, length, then);
+    return new SpeculativeWrite(writers, path, piece, usualLaterMillis)
         .run(
-            Optional.of(open),
+            open.pipeline(),
+            () -> open,
             (target, wanted) -> copy(prefix, target, wanted),
             new Patience(hedgeDelay, hedgeDelay));
   }

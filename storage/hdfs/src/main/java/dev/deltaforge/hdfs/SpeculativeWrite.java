@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -48,7 +47,8 @@ final class SpeculativeWrite {
     WRITE_ON
   }
 
-  record Piece(byte[] bytes, int length, Then then) {}
+  /** Bytes that belong at this position of their file. */
+  record Piece(long position, byte[] bytes, int length, Then then) {}
 
   /** What all writes of one client share. */
   record Writers(Hdfs hdfs, Executor threads, BlockPlacer placer, SlowDataNodes slow) {}
@@ -57,8 +57,8 @@ final class SpeculativeWrite {
    * How long an attempt is left alone, at least.
    *
    * @param firstMillis the first attempt's time. Each further one gets twice as much
-   * @param fullMillis the limit of that doubling, and the time of an attempt that has no pipeline
-   *     yet. It is then waiting for the NameNode, as a further one would
+   * @param fullMillis the limit of that doubling, and the time of an attempt that waits for the
+   *     NameNode
    */
   record Patience(long firstMillis, long fullMillis) {}
 
@@ -90,13 +90,18 @@ final class SpeculativeWrite {
     return path.substring(0, path.lastIndexOf('/') + 1) + "." + Folders.uniqueName(0);
   }
 
-  /** Returns the file that got the piece: the open one, a new one at the path, or another. */
-  SyncedFile run(Optional<SyncedFile> open, CatchUp catchUp, Patience patience) throws IOException {
+  /** Returns the file that got the piece: a new one at the path, or another. */
+  SyncedFile run(Patience patience) throws IOException {
+    var first = new Pipeline();
+    return run(first, () -> create(path, first), CatchUp.NOTHING, patience);
+  }
+
+  /** Returns the file that got the piece: the open one, which has that pipeline, or another. */
+  SyncedFile run(Pipeline first, Hdfs.Call<SyncedFile> open, CatchUp catchUp, Patience patience)
+      throws IOException {
     CompletionService<Boolean> attempts = new ExecutorCompletionService<>(threads);
-    Pipeline first = open.map(SyncedFile::pipeline).orElseGet(Pipeline::new);
     pipelines.add(first);
-    attempts.submit(
-        () -> attempt(() -> open.isPresent() ? open.get() : create(path, first), CatchUp.NOTHING));
+    attempts.submit(() -> attempt(open, CatchUp.NOTHING));
     long start = System.nanoTime();
     int failed = 0;
     int uncounted = 0;
@@ -161,7 +166,7 @@ final class SpeculativeWrite {
     long doubled = patience.firstMillis() << Math.min(pipelines.size() - 1, MOST_ATTEMPTS);
     long early = Math.min(full, Math.max(slow, doubled));
     Future<Boolean> ended = attempts.poll(early, TimeUnit.MILLISECONDS);
-    return ended == null && pipelines.get(pipelines.size() - 1).nodes().isEmpty()
+    return ended == null && pipelines.get(pipelines.size() - 1).awaitsNameNode()
         ? attempts.poll(full - early, TimeUnit.MILLISECONDS)
         : ended;
   }
@@ -194,7 +199,8 @@ final class SpeculativeWrite {
     boolean won = false;
     try {
       catchUp.fill(file, () -> !winner.isDone());
-      file.write(piece.bytes(), 0, piece.length());
+      int sent = Math.toIntExact(file.size() - piece.position());
+      file.write(piece.bytes(), sent, piece.length() - sent);
       if (piece.then() == Then.FINISH) {
         file.finish();
       } else {
@@ -220,12 +226,8 @@ final class SpeculativeWrite {
 
   /** The file at the path itself stays, since by now that may be the winner's. */
   private void deleteIfStaged(SyncedFile loser) {
-    try {
-      if (!loser.path().equals(path)) {
-        hdfs.client().delete(hdfs.resolve(loser.path()), false);
-      }
-    } catch (IOException e) {
-      // Nobody names the file, so it only takes room until its folder is cleaned up.
+    if (!loser.path().equals(path)) {
+      loser.deleteQuietly();
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.deltaforge.hdfs;
 
+import static java.util.stream.Collectors.toSet;
+
+import dev.deltaforge.hdfs.BlockPlacer.End;
 import dev.deltaforge.hdfs.BlockPlacer.Pipeline;
 import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
@@ -10,9 +13,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.hdfs.DistributedFileSystem.HdfsDataOutputStreamBuilder;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
-import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.ipc.RemoteException;
 
 /**
@@ -109,10 +112,26 @@ final class SyncedFile {
     return pipeline;
   }
 
+  long size() {
+    return out.getPos();
+  }
+
+  /** Returns some or all of the DataNodes that have the finished file. */
+  List<DatanodeInfo> holders() {
+    return pipeline.end().map(End::holders).orElse(List.of());
+  }
+
+  /** Gives the finished file another name, and returns once that is in the journal. */
+  void rename(String to, Options.Rename ifTaken) throws IOException {
+    Optional<End> end = pipeline.end();
+    hdfs.rename(path, () -> end.isPresent() ? end.get().fileId() : hdfs.idOf(path), to, ifTaken);
+  }
+
   void finish() throws IOException {
     close();
     hdfs.owner().bequeath(hdfs, path);
-    if (!Folders.isDerived(path) && out.getPos() > 0) {
+    // A DataNode acknowledges the end of a block after it has synced it.
+    if (!Folders.isDerived(path) && out.getPos() > 0 && shortfall(hdfs, holders()).isPresent()) {
       awaitReplicas();
     }
     if (!hdfs.isJournalled(failoversBefore, path, this::isWhole)) {
@@ -126,6 +145,15 @@ final class SyncedFile {
       close();
     } catch (IOException e) {
       // Nobody will name the file, so it does not matter what became of it.
+    }
+  }
+
+  /** For a file that nobody will name. */
+  void deleteQuietly() {
+    try {
+      hdfs.client().delete(hdfs.resolve(path), false);
+    } catch (IOException e) {
+      // It only takes room until its folder is cleaned up.
     }
   }
 
@@ -150,22 +178,25 @@ final class SyncedFile {
   /** Says what the first block lacks that has too few holders, or has them in too few zones. */
   private static Optional<String> shortfall(Hdfs hdfs, String path, Predicate<DatanodeInfo> counts)
       throws IOException {
+    return hdfs.blocks(path, 0, Long.MAX_VALUE).stream()
+        .map(
+            block ->
+                Stream.<DatanodeInfo>of(block.getLocations())
+                    .filter(holder -> !block.isCorrupt() && counts.test(holder))
+                    .toList())
+        .flatMap(holders -> shortfall(hdfs, holders).stream())
+        .findFirst();
+  }
+
+  private static Optional<String> shortfall(Hdfs hdfs, List<DatanodeInfo> holders) {
     int wanted = replicasNeeded(hdfs);
-    int leastZones = zonesNeeded(hdfs);
-    for (LocatedBlock block : hdfs.blocks(path, 0, Long.MAX_VALUE)) {
-      List<String> zones =
-          Stream.<DatanodeInfo>of(block.getLocations())
-              .filter(holder -> !block.isCorrupt() && counts.test(holder))
-              .map(DatanodeInfo::getNetworkLocation)
-              .toList();
-      if (zones.size() < wanted) {
-        return Optional.of("only %d of %d replicas were written".formatted(zones.size(), wanted));
-      }
-      if (Set.copyOf(zones).size() < leastZones) {
-        return Optional.of("all replicas lie in " + Set.copyOf(zones));
-      }
+    if (holders.size() < wanted) {
+      return Optional.of("only %d of %d replicas were written".formatted(holders.size(), wanted));
     }
-    return Optional.empty();
+    Set<String> zones = holders.stream().map(DatanodeInfo::getNetworkLocation).collect(toSet());
+    return zones.size() < zonesNeeded(hdfs)
+        ? Optional.of("all replicas lie in " + zones)
+        : Optional.empty();
   }
 
   private boolean isWhole() throws IOException {

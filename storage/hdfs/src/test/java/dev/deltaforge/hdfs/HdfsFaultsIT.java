@@ -96,6 +96,45 @@ class HdfsFaultsIT {
   }
 
   @Test
+  void aFileThatWasOpenedAheadDoesNotCountADataNodeThatHasGoneSince() throws Exception {
+    try (NewFile file = openedAhead()) {
+      hdfs.cluster.stopDataNode(0);
+
+      assertFails(ErrorCode.UNAVAILABLE, file::finish);
+    }
+  }
+
+  @Test
+  void aFileThatWasOpenedAheadOutlastsAFailover() throws Exception {
+    try (NewFile file = openedAhead()) {
+      hdfs.failOver();
+
+      file.finish();
+    }
+    assertThat(read("input/early")).isEqualTo(BYTES);
+  }
+
+  @Test
+  void aFileThatWasOpenedAheadIsNotFinishedByANameNodeThatCannotJournalIt() throws Exception {
+    connectImpatiently();
+    try (NewFile file = openedAhead()) {
+      boolean finished = succeedsWhileTheJournalIsCutOff(file::finish);
+
+      assertThat(finished).isTrue();
+    }
+    assertThat(hdfs.cluster.getFileSystem(1).getClient().isFileClosed("/store/input/early"))
+        .isTrue();
+    assertThat(read("input/early")).isEqualTo(BYTES);
+  }
+
+  private NewFile openedAhead() throws InterruptedException {
+    NewFile file = storage.createAhead("input/early", new byte[] {BYTES[0]}).orElseThrow();
+    hdfs.awaitBlockOf("/store/input/early");
+    file.write(BYTES, 0, BYTES.length);
+    return file;
+  }
+
+  @Test
   void everyReplicaIsSyncedBeforeAFileIsFinished() {
     long before = hdfs.syncs();
 

@@ -22,6 +22,7 @@ import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.SignedSegments;
 import dev.deltaforge.zset.io.NewFile;
+import dev.deltaforge.zset.io.OpenFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.PrivilegedExceptionAction;
@@ -38,11 +39,13 @@ import org.apache.hadoop.security.UserGroupInformation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HdfsStorageIT extends FolderStorageContract {
+  private static final byte[] BYTES = "written late".getBytes(UTF_8);
   private static MiniHdfs hdfs;
 
   private final String directory = "stores/" + UUID.randomUUID();
@@ -211,6 +214,73 @@ class HdfsStorageIT extends FolderStorageContract {
       assertThat(holders.get(0)).isEmpty();
       assertThat(holders.get(1)).contains("127.0.0.1");
     }
+  }
+
+  @Test
+  void aFileThatWasOpenedAheadCostsItsWriterOneCall() throws Exception {
+    try (FolderStorage storage = connect();
+        NewFile file = openedAhead(storage)) {
+      long before = hdfs.callsBesidesComplete();
+
+      file.write(BYTES, 0, BYTES.length);
+      file.finish();
+
+      assertThat(storage.holders(List.of(new FilePosition("early", 0, 1))).get(0)).isNotEmpty();
+      assertThat(hdfs.callsBesidesComplete()).isEqualTo(before);
+      assertThat(OpenFile.readStart(storage, "early", BYTES.length)).isEqualTo(BYTES);
+      assertThat(storage.size("early")).hasValue(BYTES.length);
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aFileThatWasOpenedAheadInVainLeavesNoTrace() throws Exception {
+    try (FolderStorage storage = connect()) {
+      openedAhead(storage).close();
+
+      while (storage.size("early").isPresent()) {
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  @Test
+  void aFileThatWasOpenedAheadAndThenLostIsWrittenAgain() throws Exception {
+    try (FolderStorage storage = connect();
+        NewFile file = openedAhead(storage)) {
+      storage.delete(List.of("early"));
+
+      file.write(BYTES, 0, BYTES.length);
+      file.finish();
+
+      assertThat(OpenFile.readStart(storage, "early", BYTES.length)).isEqualTo(BYTES);
+      assertThat(storage.list("")).noneMatch(name -> name.startsWith("."));
+    }
+  }
+
+  @Test
+  void anExpectedPutTakesTheFileThatWasStagedForIt() throws Exception {
+    try (FolderStorage storage = connect()) {
+      storage.prepare("");
+      storage.prepare("log");
+      storage.expectPut("log/1", new byte[] {BYTES[0]});
+      while (storage.list("log").isEmpty()) {
+        Thread.sleep(10);
+      }
+
+      assertThat(storage.putIfAbsent("log/other", new byte[0])).isTrue();
+      assertThat(storage.putIfAbsent("log/1", BYTES)).isTrue();
+
+      assertThat(storage.list("log")).containsExactly("1", "other");
+      assertThat(OpenFile.readStart(storage, "log/1", BYTES.length)).isEqualTo(BYTES);
+    }
+  }
+
+  private NewFile openedAhead(FolderStorage storage) throws Exception {
+    storage.makeRoot();
+    NewFile file = storage.createAhead("early", new byte[] {BYTES[0]}).orElseThrow();
+    hdfs.awaitBlockOf("/" + directory + "/early");
+    return file;
   }
 
   @Test

@@ -77,6 +77,30 @@ final class MiniHdfs implements AutoCloseable {
     return counter("NameNodeActivity", "GetBlockLocations");
   }
 
+  /** Returns how often the first NameNode has made a file or a block, or has located one. */
+  long callsBesidesComplete() {
+    return locateCalls()
+        + counter("NameNodeActivity", "CreateFileOps")
+        + counter("NameNodeActivity", "AddBlockOps");
+  }
+
+  /** Waits until a file that was opened ahead has its first bytes on the DataNodes. */
+  void awaitBlockOf(String path) throws InterruptedException {
+    while (true) {
+      try (var in =
+          cluster
+              .getFileSystem(cluster.getNameNode(0).isActiveState() ? 0 : 1)
+              .open(new org.apache.hadoop.fs.Path(path))) {
+        if (in.read() >= 0) {
+          return;
+        }
+      } catch (IOException notYet) {
+        // The file or its replicas are still to come.
+      }
+      Thread.sleep(10);
+    }
+  }
+
   private static long counter(String source, String name) {
     MetricsCollectorImpl collector = new MetricsCollectorImpl();
     DefaultMetricsSystem.instance().getSource(source).getMetrics(collector, true);

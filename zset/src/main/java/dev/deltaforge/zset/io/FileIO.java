@@ -12,6 +12,15 @@ public interface FileIO {
   /** Starts a file that does not exist yet, under a prefix that has been prepared. */
   NewFile create(String path);
 
+  /**
+   * As {@link #create}, for a file that will be written later and begin with {@code start}. What
+   * does not depend on its other bytes is done meanwhile, in the background. Returns nothing where
+   * that gains nothing. To close the file unwritten leaves no trace, but a crash may.
+   */
+  default Optional<NewFile> createAhead(String path, byte[] start) {
+    return Optional.empty();
+  }
+
   /** Opens a finished file. */
   OpenFile open(String path);
 

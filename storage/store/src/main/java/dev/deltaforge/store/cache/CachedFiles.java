@@ -38,7 +38,15 @@ public final class CachedFiles implements FileIO {
 
   @Override
   public NewFile create(String path) {
-    NewFile file = store.create(path);
+    return writtenThrough(path, store.create(path));
+  }
+
+  @Override
+  public Optional<NewFile> createAhead(String path, byte[] start) {
+    return store.createAhead(path, start).map(file -> writtenThrough(path, file));
+  }
+
+  private NewFile writtenThrough(String path, NewFile file) {
     return worthKeeping.test(path) ? new WrittenThrough(folder, name(path), file) : file;
   }
 

@@ -7,6 +7,7 @@ import dev.deltaforge.zset.io.OpenFile;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -59,6 +60,11 @@ final class PrefetchedFiles implements FileIO {
   @Override
   public NewFile create(String path) {
     return store.create(path);
+  }
+
+  @Override
+  public Optional<NewFile> createAhead(String path, byte[] start) {
+    return store.createAhead(path, start);
   }
 
   @Override

@@ -37,6 +37,12 @@ public interface FolderStorage extends Storage, Inbox {
    */
   boolean putIfAbsent(String path, byte[] content, String known, long stamp);
 
+  /**
+   * Hints that a file which begins with these bytes will soon be put into the folder of this path.
+   * This neither waits nor fails.
+   */
+  default void expectPut(String path, byte[] start) {}
+
   /** Puts a whole file in the place of another, in one step. */
   default void replace(String path, byte[] content) {
     throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This storage cannot replace " + path);

@@ -65,6 +65,9 @@ public interface CommitLog {
    */
   Outcome append(long number, byte[] summary, byte[] body);
 
+  /** Hints that this process will soon append an entry. This neither waits nor fails. */
+  default void expectAppend() {}
+
   /**
    * Leaves a second trace of a confirmed entry. Otherwise only a later entry would show its loss.
    */

@@ -71,6 +71,11 @@ public final class EntryFile implements AutoCloseable {
     return out.array();
   }
 
+  /** Returns the bytes with which every entry begins. */
+  static byte[] start() {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(MAGIC).array();
+  }
+
   public byte[] summary() {
     return section(HEADER + CHECKSUM, summarySize);
   }

@@ -68,6 +68,14 @@ final class FolderLog extends SlotLog {
   }
 
   @Override
+  public void expectAppend() {
+    long slot = knownHead() + 1;
+    if (slot % Epochs.SIZE != 0) {
+      storage.expectPut(epochs.path(slot), EntryFile.start());
+    }
+  }
+
+  @Override
   public void leaveWitness(long number) {
     putInSameLog(epochs.newWitnessOf(number), new byte[0]);
   }
