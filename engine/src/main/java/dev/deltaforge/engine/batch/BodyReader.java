@@ -30,6 +30,7 @@ public final class BodyReader implements AutoCloseable {
   private final SegmentReader reader;
   private final BiConsumer<Cursor, RowWriter> marked;
   private BodyEncoder encoder;
+  private OriginalFormat.LineParser parser;
   private SegmentCursor index;
 
   /**
@@ -86,7 +87,12 @@ public final class BodyReader implements AutoCloseable {
       int version = in.position() < rows.length() ? (int) in.readLong() : 0;
       encoder = new BodyEncoder(schemas.of(input).asOf(version));
     }
-    original.format().parse(text, encoder, rules, out);
+    if (parser == null) {
+      parser = original.format().parser(encoder);
+    }
+    parser.parse(text, rules, out);
+    // It holds on to its last line, and the job's maps may need the heap of a long one.
+    parser = text.length > OriginalLines.LONG_LINE_BYTES ? null : parser;
   }
 
   /**

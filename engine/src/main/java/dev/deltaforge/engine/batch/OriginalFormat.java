@@ -19,11 +19,17 @@ public interface OriginalFormat {
   /** Returns the unpacked bytes of an original, from its start. */
   InputStream open(FileIO files, Part.Original original) throws IOException;
 
-  /**
-   * Appends the fields of an accepted upsert that follow its key, as they are stored.
-   *
-   * @param line ends with a line feed and {@link #PADDING}
-   * @param rules 0, {@link PartLayout#KEEPS_SCALES} or {@link PartLayout#MATCHES_ANY_CASE}
-   */
-  void parse(byte[] line, BodyEncoder encoder, int rules, RowWriter out);
+  /** Returns a parser for the lines of one part. */
+  LineParser parser(BodyEncoder encoder);
+
+  /** Is quickest if it is given the same array again. For one thread. */
+  interface LineParser {
+    /**
+     * Appends the fields of an accepted upsert that follow its key, as they are stored.
+     *
+     * @param line starts with the line, its line feed and {@link #PADDING}
+     * @param rules 0, {@link PartLayout#KEEPS_SCALES} or {@link PartLayout#MATCHES_ANY_CASE}
+     */
+    void parse(byte[] line, int rules, RowWriter out);
+  }
 }

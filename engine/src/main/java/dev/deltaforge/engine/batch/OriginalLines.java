@@ -18,10 +18,14 @@ final class OriginalLines implements AutoCloseable {
           .findFirst()
           .orElse(null);
 
+  /** A larger array is used only once. */
+  static final int LONG_LINE_BYTES = 1 << 20;
+
   private final FileIO files;
   private final Part.Original kept;
   private InputStream original;
   private long position;
+  private byte[] usual = {};
 
   OriginalLines(FileIO files, Part.Original kept) {
     this.files = files;
@@ -41,12 +45,17 @@ final class OriginalLines implements AutoCloseable {
   /**
    * Returns the line whose place and checksum come next in {@code row}, with a line feed and
    * padding. It leaves the line feed out of what it reads, as the file's last line may have none.
+   * The next call may reuse the array.
    */
   byte[] read(RowReader row) {
     long start = row.readLong();
     int length = (int) row.readLong();
     long checksum = row.readLong();
-    byte[] bytes = new byte[length + 1 + OriginalFormat.PADDING];
+    int room = length + 1 + OriginalFormat.PADDING;
+    if (usual.length < room && room <= LONG_LINE_BYTES) {
+      usual = new byte[Math.min(2 * room, LONG_LINE_BYTES)];
+    }
+    byte[] bytes = room <= usual.length ? usual : new byte[room];
     try {
       if (original == null) {
         original = format().open(files, kept);

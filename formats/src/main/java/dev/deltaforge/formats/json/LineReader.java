@@ -32,11 +32,9 @@ public final class LineReader extends RecordReader {
     input.orderField().ifPresent(object::orderBy);
   }
 
-  /** Reads accepted upserts again, with an encoder that many short-lived readers share. */
-  public static LineReader ofUpserts(BodyEncoder bodies, byte[] bytes, int length, int rules) {
-    LineReader reader = new LineReader(null, bodies, bytes, length);
-    reader.in.matchesAnyCase = rules >= PartLayout.MATCHES_ANY_CASE;
-    return reader;
+  /** Returns one for {@link #readAgain}, with an encoder that many short-lived readers share. */
+  public static LineReader ofUpserts(BodyEncoder bodies, byte[] bytes, int length) {
+    return new LineReader(null, bodies, bytes, length);
   }
 
   private LineReader(String markerName, BodyEncoder bodies, byte[] bytes, int length) {
@@ -82,11 +80,17 @@ public final class LineReader extends RecordReader {
   /** As {@link #writeRest}, for an upsert that it has read before, and that starts here. */
   public void writeRestAgain(int lineStart, RowWriter out) {
     if (again == null) {
-      again = ofUpserts(bodies, bytes, end, rules()).withEncodedFields(hasEncodedFields);
+      again = ofUpserts(bodies, bytes, end).withEncodedFields(hasEncodedFields);
     }
-    again.in.position = lineStart;
-    again.next();
+    again.readAgain(lineStart, rules());
     again.writeRest(out);
+  }
+
+  /** Reads the accepted upsert that starts here, by the {@link PartLayout} rules that it had. */
+  public void readAgain(int lineStart, int rules) {
+    in.matchesAnyCase = rules >= PartLayout.MATCHES_ANY_CASE;
+    in.position = lineStart;
+    next();
   }
 
   /** Returns the {@link PartLayout} rules by which the line must be read again. */

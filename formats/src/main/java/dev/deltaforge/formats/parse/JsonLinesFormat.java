@@ -25,13 +25,24 @@ public final class JsonLinesFormat implements OriginalFormat {
   }
 
   @Override
-  public void parse(byte[] line, BodyEncoder encoder, int rules, RowWriter out) {
-    LineReader parsed = LineReader.ofUpserts(encoder, line, line.length - PADDING, rules);
-    parsed.next();
-    if (rules >= PartLayout.KEEPS_SCALES) {
-      parsed.writeRest(out);
-    } else {
-      parsed.writeRestWithoutScales(out);
-    }
+  public LineParser parser(BodyEncoder encoder) {
+    return new LineParser() {
+      private byte[] lastArray;
+      private LineReader reader;
+
+      @Override
+      public void parse(byte[] line, int rules, RowWriter out) {
+        if (line != lastArray) {
+          reader = LineReader.ofUpserts(encoder, line, line.length - PADDING);
+          lastArray = line;
+        }
+        reader.readAgain(0, rules);
+        if (rules >= PartLayout.KEEPS_SCALES) {
+          reader.writeRest(out);
+        } else {
+          reader.writeRestWithoutScales(out);
+        }
+      }
+    };
   }
 }

@@ -95,9 +95,9 @@ class AlteredValuesTest extends SiteTest {
     RowWriter row = new RowWriter();
 
     new JsonLinesFormat()
+        .parser(new BodyEncoder(InputSchema.of(ITEMS)))
         .parse(
             Arrays.copyOf(line, line.length + OriginalFormat.PADDING),
-            new BodyEncoder(InputSchema.of(ITEMS)),
             PartLayout.KEEPS_SCALES,
             row);
 
