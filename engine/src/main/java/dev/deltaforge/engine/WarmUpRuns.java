@@ -1,5 +1,6 @@
 package dev.deltaforge.engine;
 
+import dev.deltaforge.zset.Segment;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.ProgressTracker;
@@ -105,14 +106,15 @@ final class WarmUpRuns implements AutoCloseable {
     List<List<Batch>> samples = new ArrayList<>();
     long room = 0;
     for (Batch batch : Batch.byInput(batches)) {
-      for (Part part : batch.parts()) {
+      for (Part whole : batch.parts()) {
         if (room <= 0 && samples.size() == RUNS) {
           return samples;
         } else if (room <= 0) {
           samples.add(new ArrayList<>());
           room = bytesEach;
         }
-        room -= part.rawBytes();
+        Part part = startOf(whole, room);
+        room -= part == whole ? part.rawBytes() : room;
         samples
             .get(samples.size() - 1)
             .add(
@@ -126,6 +128,20 @@ final class WarmUpRuns implements AutoCloseable {
       }
     }
     return samples;
+  }
+
+  /**
+   * Returns the lines that have about so many bytes. A file that was kept as it came is one part,
+   * however large. Nobody knows how many of a part's first lines are markers, but a build has none.
+   */
+  private static Part startOf(Part part, long bytes) {
+    if (part.rawBytes() <= bytes || part.markers() != null) {
+      return part;
+    }
+    long lines = Math.max(1, (long) ((double) bytes / part.rawBytes() * part.lines()));
+    Segment index = part.index().withEntries(lines);
+    long rawBytes = part.rawBytes() / part.lines() * lines;
+    return new Part(index, part.bodies(), rawBytes, part.original(), part.input(), null);
   }
 
   private record FixedShards(Runner runner, int count) implements Runner {

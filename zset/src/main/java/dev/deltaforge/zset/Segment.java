@@ -39,6 +39,12 @@ public record Segment(
         path, id, rootOffset, rootSize, firstPartition, lastPartition, entries, bytes, digest);
   }
 
+  /** Returns the same segment for a reader that counts its rows, and is to stop after so many. */
+  public Segment withEntries(long count) {
+    return new Segment(
+        file, id, rootOffset, rootSize, firstPartition, lastPartition, count, bytes, digest);
+  }
+
   /** Returns its size in a form that can be compared with that of wider and narrower segments. */
   public double bytesPerPartition() {
     return (double) bytes / (lastPartition - firstPartition + 1);

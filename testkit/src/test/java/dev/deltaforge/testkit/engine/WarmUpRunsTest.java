@@ -28,7 +28,7 @@ class WarmUpRunsTest {
     var cluster = new Cluster(new ThreadRunner(store.storage(), 2));
     var mapped = new AtomicLong();
     try (JobDriver driver = new JobDriver(new Pages(mapped), store, cluster)) {
-      driver.sendFilesOf(10);
+      driver.sendFilesOf(PAGES / 4);
       driver.submit(
           "pages",
           Pages.range(
@@ -39,7 +39,7 @@ class WarmUpRunsTest {
       driver.run();
 
       assertThat(cluster.smallRuns).hasValue(4);
-      assertThat(mapped).hasValueBetween(PAGES + 40, PAGES + 80);
+      assertThat(mapped).hasValueBetween(PAGES + 16, PAGES + 40);
       assertThat(store.storage().list("state")).hasSize(1);
       driver.checkAgainstRerun();
     }
