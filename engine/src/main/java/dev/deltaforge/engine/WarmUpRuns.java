@@ -1,6 +1,5 @@
 package dev.deltaforge.engine;
 
-import dev.deltaforge.zset.Segment;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.ProgressTracker;
@@ -18,6 +17,7 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.LoggerFactory;

@@ -14,6 +14,7 @@ import dev.deltaforge.store.blob.BlobDictionary;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobPointer;
 import dev.deltaforge.store.blob.BlobReader;
+import dev.deltaforge.store.blob.PackedBody;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Digest;
@@ -47,6 +48,7 @@ public final class InputStore {
   private final RowWriter patched = new RowWriter();
   private Digest change = Digest.EMPTY;
   private QuarantineStore quarantine;
+  private BlobDictionary.DictionaryCodec codec;
 
   /**
    * What a task must know of one input besides its segments. {@link InputStores} makes it.
@@ -81,7 +83,8 @@ public final class InputStore {
       return row -> bodies.isDamaged(row.row(), row.length());
     }
 
-    private BlobDictionary.DictionaryCodec codecForNewBodies(FileIO files) {
+    /** Returns null if they take no dictionary. */
+    public BlobDictionary.DictionaryCodec codecForNewBodies(FileIO files) {
       if (dictionary == null) {
         return null;
       }
@@ -108,11 +111,7 @@ public final class InputStore {
     bodies = config.bodiesOf(input, set, context.reader());
     changes =
         new RecordWriter(
-            set,
-            context.changes(set),
-            context.files(),
-            InputChange.of(context).blobs,
-            () -> config.codecForNewBodies(context.reader().files()));
+            set, context.changes(set), context.files(), InputChange.of(context).blobs, this::codec);
     thresholds = context.thresholds().blobs();
   }
 
@@ -138,15 +137,30 @@ public final class InputStore {
 
   /** Retracts a stored row, which may be null, and keeps a record, which may be empty. */
   public void replace(Cursor stored, RowWriter record, int keyEnd) {
+    replace(stored, record, keyEnd, null);
+  }
+
+  /** As the other, given the record's body as {@link #codec} packs it, or null. */
+  public void replace(Cursor stored, RowWriter record, int keyEnd, PackedBody body) {
     change = plusReplacement(change, stored, record, replaced);
     int headEnd = keyEnd + PartLayout.FINGERPRINT;
     if (!isLarge(record, keyEnd)) {
       changes.replaceInline(replaced, record);
     } else if (tryPatch(record, headEnd)) {
       changes.replaceWithPatch(replaced, patched);
-    } else {
+    } else if (body == null) {
       changes.replaceWithBlob(replaced, record, headEnd);
+    } else {
+      changes.replaceWithBlob(replaced, record, headEnd, body);
     }
+  }
+
+  /** Returns what new bodies are packed with, or null if they take no dictionary. */
+  public BlobDictionary.DictionaryCodec codec() {
+    if (codec == null) {
+      codec = config.codecForNewBodies(context.reader().files());
+    }
+    return codec;
   }
 
   /** Returns the length of the record that was last replaced, or 0. */

@@ -30,6 +30,8 @@ public final class InputStores {
   /** By input and shard, for the inputs whose records some task has to read or write. */
   private final Map<String, List<InputStore.Config>> configs = new HashMap<>();
 
+  private final Map<String, InputStore.Config> configsForPacking = new HashMap<>();
+  private final Map<String, BlobDictionary> dictionaries = new HashMap<>();
   private final Map<String, DeclaredOrder.Config> orders = new HashMap<>();
   private final Map<String, BasisRecords> bases = new HashMap<>();
   private final Map<String, List<InputStore.Config>> configsForRepeats = new HashMap<>();
@@ -64,13 +66,26 @@ public final class InputStores {
   }
 
   /**
+   * As {@link #configForPending}, for a task that also packs bodies for the input's stores. The
+   * first call for an input may train its dictionary, and write that to the run's folder.
+   */
+  public InputStore.Config configForPacking(String input) {
+    return configsForPacking.computeIfAbsent(
+        input,
+        name -> {
+          BlobDictionary dictionary = dictionaryOf(name, /* full= */ false);
+          boolean isChecked = dictionary != null && isSound(dictionary);
+          return new InputStore.Config(schemas, Map.of(), dictionary, isChecked);
+        });
+  }
+
+  /**
    * Returns what a task needs to open the input's stores. The first call for an input may train its
    * dictionary, and write that to the run's folder.
    */
   public InputStore.Config configFor(String input, int shard, boolean full) {
     return configs
-        .computeIfAbsent(
-            input, name -> configsOf(name, dictionaryOf(inputs.get(name), full).orElse(null)))
+        .computeIfAbsent(input, name -> configsOf(name, dictionaryOf(name, full)))
         .get(shard);
   }
 
@@ -130,11 +145,17 @@ public final class InputStores {
         .toList();
   }
 
+  /** Returns null, or the same one from then on, since one stage unpacks what another packed. */
+  private BlobDictionary dictionaryOf(String input, boolean full) {
+    return dictionaries.computeIfAbsent(
+        input, name -> findOrTrain(inputs.get(name), full).orElse(null));
+  }
+
   /**
    * Returns the dictionary that the input's blob files use, or else perhaps a new one. New bodies
    * do without one that is known to be damaged.
    */
-  private Optional<BlobDictionary> dictionaryOf(InputLayout input, boolean full) {
+  private Optional<BlobDictionary> findOrTrain(InputLayout input, boolean full) {
     if (run.destination().isDryRun()) {
       return Optional.empty();
     }

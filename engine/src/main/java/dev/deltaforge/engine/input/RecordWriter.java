@@ -8,6 +8,7 @@ import dev.deltaforge.store.blob.BlobDictionary.DictionaryCodec;
 import dev.deltaforge.store.blob.BlobPointer;
 import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.blob.BlobWriter;
+import dev.deltaforge.store.blob.PackedBody;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentFile;
@@ -62,6 +63,12 @@ final class RecordWriter {
   /** Retracts a stored row, which may be empty, and adds a record with its body in a blob file. */
   void replaceWithBlob(RowWriter stored, RowWriter record, int headEnd) {
     blobsFor(record.bytes()).add(record, headEnd, newRow);
+    replaceInline(stored, newRow);
+  }
+
+  /** As the other, given the body as it was packed with this writer's dictionary. */
+  void replaceWithBlob(RowWriter stored, RowWriter record, int headEnd, PackedBody body) {
+    blobsFor(record.bytes()).add(record, headEnd, body, newRow);
     replaceInline(stored, newRow);
   }
 

@@ -55,13 +55,15 @@ public record BodyFetch(InputLayout input, Shape key, int mapper, int quarantine
   @Override
   public void run(Cursor requests, OperatorContext context) {
     InputConfig config = InputConfig.of(context);
+    PackedRecords packed = new PackedRecords(this, context);
     if (config.isBulk()) {
-      config.parts().forEach((ordinal, part) -> BulkLoad.send(this, ordinal, part, context));
+      config
+          .parts()
+          .forEach((ordinal, part) -> BulkLoad.send(this, ordinal, part, packed, context));
     }
     InputChange found = InputChange.of(context);
     RowReader in = new RowReader();
     RowWriter record = new RowWriter();
-    PackedRecords packed = new PackedRecords(this, context);
     for (boolean more = requests.next(); more; ) {
       int ordinal = partOf(requests, in);
       Part part = config.parts().get(ordinal);
@@ -80,8 +82,9 @@ public record BodyFetch(InputLayout input, Shape key, int mapper, int quarantine
             record.writeBytes(requests.row(), REQUEST, requests.length());
             context.send(quarantine, record, 1);
           } else {
-            context.send(mapper, record, 1);
             found.add(MapWork.atMost(InputVolume.NONE, new InputVolume(record.length(), 0)));
+            packed.packIfWorthwhile(record, in.position());
+            context.send(mapper, record, 1);
           }
         }
       }

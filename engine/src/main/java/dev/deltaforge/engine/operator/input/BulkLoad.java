@@ -45,7 +45,8 @@ final class BulkLoad {
   }
 
   /** Sends a part's lines, and counts each upsert as an insert. */
-  static void send(BodyFetch fetch, int ordinal, Part part, OperatorContext context) {
+  static void send(
+      BodyFetch fetch, int ordinal, Part part, PackedRecords packed, OperatorContext context) {
     RowReader in = new RowReader();
     RowWriter record = new RowWriter();
     RowWriter out = new RowWriter();
@@ -62,9 +63,11 @@ final class BulkLoad {
         out.writeFixed((long) ordinal << Integer.SIZE | number, PLACE);
         if (PartLayout.isUpsert(line, in.position())) {
           bodies.read(number, record.truncate(0));
+          int placeEnd = out.length();
           out.writeBytes(record.bytes(), in.position() - PartLayout.HEADER, record.length());
           found.inserted++;
           bytes += out.length() - PLACE;
+          packed.packIfWorthwhile(out, placeEnd);
         }
         context.send(fetch.mapper(), out, 1);
       }

@@ -55,6 +55,8 @@ public final class InputCoordinator
   private final PendingInput pending;
   private final InputStores stores;
   private final long salt;
+  private final long pendingBytes;
+  private final double meanRecordBytes;
   private final Map<String, byte[]> resultKeys = new HashMap<>();
   private final List<String> inputNames;
 
@@ -88,6 +90,8 @@ public final class InputCoordinator
   public InputCoordinator(Context run, List<InputLayout> inputs, PendingInput pending) {
     this.run = run;
     this.pending = pending;
+    pendingBytes = pending.writtenBytes();
+    meanRecordBytes = pending.meanRecordBytes();
     inputs.forEach(input -> operations.put(input.name(), namingQuarantined(input)));
     pending.operations().forEach(this::assignParts);
     chooseInPlace();
@@ -176,6 +180,7 @@ public final class InputCoordinator
         operator instanceof PendingScan || operator instanceof BodyFetch
             ? partsByShard.getOrDefault(shard, Map.of())
             : partsInPlace;
+    boolean packs = operator instanceof BodyFetch && packs(input);
     boolean findsKeys = operator.role() == Operator.Role.FINDS_KEYS;
     return new InputConfig(
         parts.getOrDefault(input, Map.of()),
@@ -184,6 +189,7 @@ public final class InputCoordinator
         pending.replaced().contains(input),
         swept.contains(input),
         bulk.contains(input),
+        packs,
         storeFor(operator, input, shard, full),
         operator instanceof ChangeDetector ? stores.orderFor(input, shard) : null,
         found.needsBases && operator.role().writes()
@@ -280,9 +286,16 @@ public final class InputCoordinator
     } else if (operator.role() == Operator.Role.FINDS_KEYS) {
       return null;
     }
-    return operator instanceof BodyFetch
-        ? stores.configForPending()
-        : stores.configFor(input, shard, full);
+    return !(operator instanceof BodyFetch)
+        ? stores.configFor(input, shard, full)
+        : packs(input) ? stores.configForPacking(input) : stores.configForPending();
+  }
+
+  /** In a small run, the dictionary would cost each task more than its few bodies could save. */
+  private boolean packs(String input) {
+    double bytes =
+        bulk.contains(input) ? pendingBytes : meanRecordBytes * (found.inserted + found.updated);
+    return bytes > run.shards().count() * run.runner().thresholds().spills().smallRunBytes();
   }
 
   private PendingOperations operationsOf(String input) {
@@ -347,6 +360,7 @@ public final class InputCoordinator
    * @param replaced whether the pending parts are all that the input is now to hold
    * @param sweeps whether the input needs an {@link OrderSweep}
    * @param isBulk whether they come as a {@link BulkLoad}
+   * @param packs whether {@link BodyFetch} is to pack large bodies as the store does
    * @param store what reads the input's records. Null until the keys are found, except for a {@link
    *     ChangeDetector} that must look for damage
    * @param order what reads order values from records. Only the {@link ChangeDetector} has it
@@ -366,6 +380,7 @@ public final class InputCoordinator
       boolean replaced,
       boolean sweeps,
       boolean isBulk,
+      boolean packs,
       InputStore.Config store,
       DeclaredOrder.Config order,
       BasisRecords bases,
@@ -388,6 +403,7 @@ public final class InputCoordinator
           replaced,
           sweeps,
           isBulk,
+          packs,
           store,
           order,
           bases,

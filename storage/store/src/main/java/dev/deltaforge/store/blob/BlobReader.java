@@ -6,7 +6,6 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.blob.BlobDictionary.DictionaryCodec;
-import dev.deltaforge.zset.Compression;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
@@ -182,15 +181,8 @@ public final class BlobReader {
     if (raw.length < pointer.rawSize()) {
       raw = new byte[pointer.rawSize() + pointer.rawSize() / 8];
     }
-    byte[] packed = stored.array();
-    int at = stored.position();
-    if (size == pointer.rawSize()) {
-      Compression.NONE.decompress(packed, at, size, raw, size);
-    } else if (DictionaryCodec.isNeededBy(packed, at)) {
-      codecs.get(fileOf(pointer).dictionary()).decompress(packed, at, size, raw, pointer.rawSize());
-    } else {
-      Compression.ZSTD.decompress(packed, at, size, raw, pointer.rawSize());
-    }
+    DictionaryCodec codec = codecs.get(fileOf(pointer).dictionary());
+    PackedBody.unpack(codec, stored.array(), stored.position(), size, raw, pointer.rawSize());
     unpackedChecksum = baseChecksum(stored);
     unpacked = pointer;
   }

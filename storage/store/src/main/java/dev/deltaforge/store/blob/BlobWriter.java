@@ -3,7 +3,6 @@ package dev.deltaforge.store.blob;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.store.blob.BlobDictionary.DictionaryCodec;
 import dev.deltaforge.store.blob.BlobFile.BlobUsage;
-import dev.deltaforge.zset.Compression;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentFile;
@@ -15,7 +14,7 @@ public final class BlobWriter {
   private final SegmentFile file;
   private final DictionaryCodec codec;
   private final long id = ThreadLocalRandom.current().nextLong();
-  private byte[] stored = {};
+  private final PackedBody own = new PackedBody();
   private BlobUsage usage = BlobUsage.NONE;
   private int firstPartition = Partitions.MAX;
   private int lastPartition;
@@ -30,26 +29,18 @@ public final class BlobWriter {
 
   /** Writes the record's bytes from {@code headEnd} on, and makes {@code row} point to them. */
   public void add(RowWriter record, int headEnd, RowWriter row) {
+    add(record, headEnd, own.pack(codec, record, headEnd), row);
+  }
+
+  /** As the other {@code add}, given that body as it was packed with this writer's dictionary. */
+  public void add(RowWriter record, int headEnd, PackedBody body, RowWriter row) {
     int rawSize = record.length() - headEnd;
-    int room = Compression.bound(rawSize) + BlobPointer.CHECKSUM;
-    if (stored.length < room) {
-      stored = new byte[room + room / 8];
-    }
-    int size;
-    if (codec != null && rawSize <= BlobDictionary.LARGEST_BODY) {
+    if (PackedBody.uses(codec, rawSize)) {
       use(codec.dictionary());
-      size = codec.compress(record.bytes(), headEnd, rawSize, stored);
-    } else {
-      size = Compression.ZSTD.compress(record.bytes(), headEnd, rawSize, stored);
     }
-    if (size >= rawSize) {
-      size = Compression.NONE.compress(record.bytes(), headEnd, rawSize, stored);
-    }
-    ByteBuffer.wrap(stored)
-        .putInt(size, BlobPointer.checksum(record.bytes(), headEnd, stored, 0, size));
     long hash = Digest.hashOf(record.bytes(), record.length());
     row.truncate(0).writeBytes(record.bytes(), 0, headEnd);
-    append(ByteBuffer.wrap(stored, 0, size + BlobPointer.CHECKSUM), hash, rawSize, null, row);
+    append(body.withChecksum(record, headEnd), hash, rawSize, null, row);
   }
 
   /** Copies the body of {@code old} without unpacking it, and makes {@code row} point to that. */
