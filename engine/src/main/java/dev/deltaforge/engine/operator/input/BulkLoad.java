@@ -28,13 +28,18 @@ import java.util.List;
 final class BulkLoad {
   private static final int PLACE = 2 * PendingScan.ORDINAL;
 
+  /** A single batch seldom repeats a key, so its records may be this many times as large. */
+  private static final long LARGER_IN_ONE_BATCH = 16;
+
   private BulkLoad() {}
 
   /** Returns whether the {@link ChangeDetector} would only pick each key's last line. */
   static boolean suits(String input, PendingInput pending, Coordinator.Context run) {
     PendingOperations operations = pending.operations().get(input);
     List<Part> parts = pending.parts().get(input);
-    long recordBytes = run.runner().thresholds().narrow().bulkRecordBytes();
+    long recordBytes =
+        run.runner().thresholds().narrow().bulkRecordBytes()
+            * (pending.batches().get(input).size() == 1 ? LARGER_IN_ONE_BATCH : 1);
     return run.base().segments(SetNames.records(input)).isEmpty()
         && run.base().segments(SetNames.quarantined(input)).isEmpty()
         && operations.marks().isEmpty()
