@@ -10,10 +10,16 @@ final class BlockReader {
   /** Few chunks are longer than this: a chunk ends with the block that fills it. */
   static final int LONG_CHUNK = SegmentWriter.CHUNK_BYTES + (40 << 10);
 
+  /** A read from HDFS costs as much as 300 KB more of it, so a longer one would gain little. */
+  private static final int MOST_CHUNKS = 8;
+
   private final SegmentReader reader;
   private final Segment segment;
   private final int atOnce;
   private byte[] rows = {};
+  private boolean readsAhead;
+  private int lastChunk;
+  private int chunksAtOnce = 1;
 
   // Either is null if the cache has no room for it.
   private final CachedIndexes cachedIndexes;
@@ -48,8 +54,31 @@ final class BlockReader {
   BlockIndex readChunk(BlockIndex root, int n) {
     long offset = root.offset(n);
     long start = Math.max(offset - Math.min(segment.bytes(), LONG_CHUNK), 0);
-    long previousEnd = n == 0 ? 0 : root.offset(n - 1) + root.bytes(n - 1);
-    return readIndex(Math.max(start, previousEnd), offset, root.bytes(n));
+    start = Math.max(start, n == 0 ? 0 : endOf(root, n - 1));
+    if (readsAhead && !holds(offset, root.bytes(n))) {
+      chunksAtOnce = n > 0 && n == lastChunk + 1 ? Math.min(MOST_CHUNKS, 4 * chunksAtOnce) : 1;
+      int last = n;
+      // Another segment's bytes may lie between two chunks.
+      while (last + 1 < Math.min(root.size(), n + chunksAtOnce)
+          && endOf(root, last + 1) - start <= (last + 3L - n) * LONG_CHUNK) {
+        last++;
+      }
+      if (last > n) {
+        fill(start, (int) (endOf(root, last) - start));
+      }
+    }
+    lastChunk = n;
+    return readIndex(start, offset, root.bytes(n));
+  }
+
+  private static long endOf(BlockIndex root, int chunk) {
+    return root.offset(chunk) + root.bytes(chunk);
+  }
+
+  /** Has it read several chunks at once while one after another is wanted, and returns it. */
+  BlockReader readingAhead() {
+    readsAhead = true;
+    return this;
   }
 
   /** Appends the root's n-th chunk as it is, its index last, having checked each block. */

@@ -103,7 +103,16 @@ public final class SegmentReader implements AutoCloseable {
 
   /** Returns a cursor for lookups, which reads single blocks of all but the smallest segments. */
   public SegmentCursor probe(Segment segment) {
-    SegmentCursor cursor = new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT));
+    return withSpareBuffers(new BlockReader(this, segment, SMALL_SEGMENT));
+  }
+
+  /** As {@link #cursor}, with fewer reads and a buffer of up to 3 MB. So it is not for merges. */
+  public SegmentCursor scan(Segment segment) {
+    return withSpareBuffers(new BlockReader(this, segment, BlockReader.LONG_CHUNK).readingAhead());
+  }
+
+  private SegmentCursor withSpareBuffers(BlockReader blocks) {
+    SegmentCursor cursor = new SegmentCursor(blocks);
     if (spare != null) {
       cursor.takeBuffersOf(spare);
       spare = null;
@@ -111,7 +120,7 @@ public final class SegmentReader implements AutoCloseable {
     return cursor;
   }
 
-  /** Takes a cursor that will not be used again, whose buffers the next {@link #probe} may get. */
+  /** Takes a cursor that will not be used again, whose buffers a later one may get. */
   public void recycle(SegmentCursor cursor) {
     spare = cursor.bufferBytes() <= MOST_SPARE_BYTES ? cursor : null;
   }

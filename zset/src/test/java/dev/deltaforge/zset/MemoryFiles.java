@@ -8,9 +8,11 @@ import java.io.ByteArrayOutputStream;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Files in memory, which a test can damage. A file can be read only once it is finished. */
 final class MemoryFiles implements FileIO {
+  final AtomicInteger reads = new AtomicInteger();
   private final Map<String, byte[]> finished = new ConcurrentHashMap<>();
 
   @Override
@@ -44,6 +46,7 @@ final class MemoryFiles implements FileIO {
     return new OpenFile() {
       @Override
       public void read(long position, byte[] into, int offset, int length) {
+        reads.incrementAndGet();
         if (position + length > bytes.length) {
           throw new DamagedFileException(path, "it is cut short");
         }

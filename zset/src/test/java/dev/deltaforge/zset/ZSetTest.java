@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.zset.SegmentWriter.Layout;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Random;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -28,7 +30,8 @@ class ZSetTest {
     RandomRows rows = new RandomRows(seed);
     NavigableMap<byte[], Long> set = rows.set();
     Segment segment = rows.write(List.of(rows.set(), set)).get(1);
-    SegmentCursor cursor = new SegmentReader(rows.files).cursor(segment);
+    SegmentReader reader = new SegmentReader(rows.files);
+    SegmentCursor cursor = seed % 2 == 0 ? reader.cursor(segment) : reader.scan(segment);
     byte[] beforeAll = {};
     byte[] at = beforeAll;
 
@@ -56,6 +59,36 @@ class ZSetTest {
         assertStandsOn(cursor, expected);
       }
     }
+  }
+
+  /** 2% of a large upload's lines have changed, so each of its chunks has some. */
+  @Example
+  void aScanReadsManyChunksAtOnceUnlessItSkipsSome() {
+    MemoryFiles files = new MemoryFiles();
+    SegmentFile file = new SegmentFile(files, "bodies");
+    SegmentWriter writer = file.segment(Layout.BULKY);
+    Random random = new Random(1);
+    byte[] row = new byte[1 << 10];
+    for (int line = 0; line < 16_384; line++) {
+      random.nextBytes(row);
+      writer.add(ByteBuffer.wrap(row).putInt(line).array(), row.length, 1);
+    }
+    Segment segment = writer.finish().orElseThrow();
+    file.finish();
+
+    assertThat(bytesToSeekEvery(50, segment, files)).isLessThan(segment.bytes() * 11 / 10);
+    assertThat(files.reads).hasValueLessThan(64 / 4);
+    assertThat(bytesToSeekEvery(2048, segment, files)).isLessThan(segment.bytes() / 7);
+  }
+
+  private static long bytesToSeekEvery(int lines, Segment segment, MemoryFiles files) {
+    SegmentReader reader = new SegmentReader(files);
+    SegmentCursor cursor = reader.scan(segment);
+    for (int line = 0; line < segment.entries(); line += lines) {
+      byte[] start = ByteBuffer.allocate(Integer.BYTES).putInt(line).array();
+      assertThat(cursor.seek(start, start.length)).isEqualTo(start.length);
+    }
+    return reader.bytesRead();
   }
 
   @Property

@@ -50,7 +50,7 @@ public final class BodyReader implements AutoCloseable {
     original = originalOf(reader, part);
     // Bodies are left unpacked only on a local disk, where many small reads beat a few large ones.
     boolean local = part.bodies().bytes() >= part.rawBytes();
-    rows = local ? reader.probe(part.bodies()) : reader.cursor(part.bodies());
+    rows = local ? reader.probe(part.bodies()) : reader.scan(part.bodies());
   }
 
   /** Returns a reader of markers too, by the store's confirmed schemas. */
@@ -163,7 +163,7 @@ public final class BodyReader implements AutoCloseable {
 
   /** Returns null for a part that holds its own bodies. */
   private static OriginalLines originalOf(SegmentReader reader, Part part) {
-    return part.original() == null ? null : new OriginalLines(reader.files(), part.original());
+    return part.original() == null ? null : new OriginalLines(reader, part.original());
   }
 
   private static DamagedFileException lacks(Part part, int line) {

@@ -5,7 +5,10 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.io.FileIO;
+import dev.deltaforge.zset.io.NewFile;
+import dev.deltaforge.zset.io.OpenFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ServiceLoader;
@@ -21,14 +24,14 @@ final class OriginalLines implements AutoCloseable {
   /** A larger array is used only once. */
   static final int LONG_LINE_BYTES = 1 << 20;
 
-  private final FileIO files;
+  private final SegmentReader reader;
   private final Part.Original kept;
   private InputStream original;
   private long position;
   private byte[] usual = {};
 
-  OriginalLines(FileIO files, Part.Original kept) {
-    this.files = files;
+  OriginalLines(SegmentReader reader, Part.Original kept) {
+    this.reader = reader;
     this.kept = kept;
   }
 
@@ -58,7 +61,7 @@ final class OriginalLines implements AutoCloseable {
     byte[] bytes = room <= usual.length ? usual : new byte[room];
     try {
       if (original == null) {
-        original = format().open(files, kept);
+        original = format().open(new Counted(reader), kept);
       }
       original.skipNBytes(start - position);
       position = start + original.readNBytes(bytes, 0, length);
@@ -80,6 +83,31 @@ final class OriginalLines implements AutoCloseable {
       }
     } catch (IOException e) {
       throw damaged(e.getMessage());
+    }
+  }
+
+  /** Adds what is read to the bytes that the task reports. */
+  private record Counted(SegmentReader reader) implements FileIO {
+    @Override
+    public NewFile create(String path) {
+      return reader.files().create(path);
+    }
+
+    @Override
+    public OpenFile open(String path) {
+      OpenFile file = reader.files().open(path);
+      return new OpenFile() {
+        @Override
+        public void read(long position, byte[] into, int offset, int length) {
+          file.read(position, into, offset, length);
+          reader.count(length);
+        }
+
+        @Override
+        public void close() {
+          file.close();
+        }
+      };
     }
   }
 

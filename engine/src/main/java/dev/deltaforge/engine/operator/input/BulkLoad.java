@@ -57,7 +57,7 @@ final class BulkLoad {
     RowWriter out = new RowWriter();
     InputChange found = InputChange.of(context);
     long bytes = 0;
-    Cursor line = context.reader().cursor(part.index());
+    Cursor line = context.reader().scan(part.index());
     try (BodyReader bodies =
         InputConfig.of(context).store().open(fetch.input(), part, context.reader())) {
       for (int number = 0; number < part.lines(); number++) {

@@ -139,7 +139,7 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
     boolean isCurrent =
         part.markers() != null && part.markers().basis() == InputConfig.of(context).currentBasis();
     int marker = isCurrent ? MARKER | CURRENT_BIT : MARKER;
-    SegmentCursor line = context.reader().cursor(part.index());
+    SegmentCursor line = context.reader().scan(part.index());
     for (long number = 0; number < part.lines(); number++) {
       advance(line, part, number);
       key.skip(in.reset(line.row(), keyStart));
@@ -153,6 +153,7 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
       out.writeBytes(line.row(), in.position(), line.length());
       context.send(detector, out, 1);
     }
+    context.reader().recycle(line);
   }
 
   /**
