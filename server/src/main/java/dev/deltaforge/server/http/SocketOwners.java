@@ -1,5 +1,6 @@
 package dev.deltaforge.server.http;
 
+import dev.deltaforge.store.log.CoalescedCall;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -9,9 +10,13 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Asks Linux which user has the other end of a connection on loopback. */
@@ -26,6 +31,13 @@ final class SocketOwners {
   private static final int REMOTE = 2;
   private static final int UID = 7;
   private static final int INODE = 9;
+  private static final int PORT_DIGITS = 4;
+
+  /** The table grows with the connections, so those that come together share one reading. */
+  private static final CoalescedCall<Ends, Set<Ends>> LOOKS =
+      new CoalescedCall<>(SocketOwners::ofOwnUserAmong);
+
+  record Ends(InetSocketAddress client, InetSocketAddress server) {}
 
   private SocketOwners() {}
 
@@ -36,33 +48,47 @@ final class SocketOwners {
 
   /** Returns whether the client is root or this process's user. */
   static boolean isOwnUser(InetSocketAddress client, InetSocketAddress server) {
+    var ends = new Ends(client, server);
+    return LOOKS.join(ends).contains(ends);
+  }
+
+  private static Set<Ends> ofOwnUserAmong(List<Ends> asked) {
+    Set<Ends> unknown = new HashSet<>(asked);
+    Map<Ends, Long> owners = new HashMap<>();
     try {
-      for (int read = 0; read < READS; read++) {
-        for (Path table : TABLES) {
-          try (Stream<String> rows = Files.lines(table)) {
-            Optional<Long> owner = ownerIn(rows, client, server);
-            if (owner.isPresent()) {
-              return owner.get() == 0 || owner.get() == ownUser();
-            }
-          }
+      for (int read = 0; read < READS * TABLES.size() && !unknown.isEmpty(); read++) {
+        try (Stream<String> rows = Files.lines(TABLES.get(read % TABLES.size()))) {
+          owners.putAll(ownersIn(rows, unknown));
         }
+        unknown.removeAll(owners.keySet());
       }
-      return false;
+      long own = ownUser();
+      owners.values().removeIf(owner -> owner != 0 && owner != own);
+      return owners.keySet();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   /** A socket that its program has closed has no inode, and may be listed as root's. */
-  static Optional<Long> ownerIn(
-      Stream<String> rows, InetSocketAddress client, InetSocketAddress server) {
-    String port = ":" + HexFormat.of().withUpperCase().toHexDigits((short) client.getPort()) + " ";
-    return rows.filter(row -> row.contains(port))
-        .map(row -> row.strip().split(" +", -1))
-        .filter(row -> address(row[LOCAL]).equals(client) && address(row[REMOTE]).equals(server))
-        .filter(row -> !row[INODE].equals("0") || !row[UID].equals("0"))
-        .map(row -> Long.valueOf(row[UID]))
-        .findFirst();
+  static Map<Ends, Long> ownersIn(Stream<String> rows, Set<Ends> wanted) {
+    Set<String> ports =
+        wanted.stream()
+            .map(it -> HexFormat.of().withUpperCase().toHexDigits((short) it.client.getPort()))
+            .collect(Collectors.toSet());
+    Map<Ends, Long> owners = new HashMap<>();
+    for (var each = rows.iterator(); owners.size() < wanted.size() && each.hasNext(); ) {
+      String line = each.next();
+      int port = line.indexOf(':', line.indexOf(':') + 1) + 1;
+      if (port > 0 && ports.contains(line.substring(port, port + PORT_DIGITS))) {
+        String[] row = line.strip().split(" +", -1);
+        var ends = new Ends(address(row[LOCAL]), address(row[REMOTE]));
+        if (wanted.contains(ends) && (!row[INODE].equals("0") || !row[UID].equals("0"))) {
+          owners.putIfAbsent(ends, Long.valueOf(row[UID]));
+        }
+      }
+    }
+    return owners;
   }
 
   private static long ownUser() throws IOException {
