@@ -2,6 +2,8 @@ package dev.deltaforge.store.log;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -13,8 +15,10 @@ import java.util.function.Function;
  */
 public final class CoalescedCall<Q, R> {
   private final Function<List<Q>, R> step;
-  private Round nextRound = new Round();
-  private boolean underWay;
+  private CompletableFuture<Void> lastEnded = CompletableFuture.completedFuture(null);
+
+  /** The round that gathers requests, or null. Its first caller leads it. */
+  private Round nextRound;
 
   public CoalescedCall(Function<List<Q>, R> step) {
     this.step = step;
@@ -22,57 +26,54 @@ public final class CoalescedCall<Q, R> {
 
   /** Returns, or throws, what the step did that served this request. */
   public R join(Q request) {
-    boolean interrupted = Thread.interrupted();
     Round round;
-    boolean leads;
+    CompletableFuture<Void> before;
     synchronized (this) {
-      round = nextRound;
+      before = nextRound == null ? lastEnded : null;
+      round = Objects.requireNonNullElseGet(nextRound, Round::new);
       round.requests.add(request);
-      while (underWay && !round.ended) {
-        try {
-          wait();
-        } catch (InterruptedException e) {
-          interrupted = true;
-        }
-      }
-      leads = !round.ended;
-      if (leads) {
-        underWay = true;
-        nextRound = new Round();
-      }
+      nextRound = round;
+      lastEnded = round.ended;
     }
-    if (leads) {
-      lead(round);
+    if (before != null) {
+      lead(round, before);
     }
-    if (interrupted) {
-      Thread.currentThread().interrupt();
-    }
+    // A thousand callers that woke from one monitor would pass it one by one.
+    round.ended.join();
     return round.outcome();
   }
 
   /** Returns whether requests are waiting for the next step. */
   public synchronized boolean hasQueue() {
-    return !nextRound.requests.isEmpty();
+    return nextRound != null;
   }
 
-  private void lead(Round round) {
+  private void lead(Round round, CompletableFuture<Void> before) {
+    boolean interrupted = false;
     try {
+      try {
+        before.join();
+      } finally {
+        synchronized (this) {
+          nextRound = null;
+        }
+      }
+      interrupted = Thread.interrupted();
       round.result = step.apply(round.requests);
     } catch (RuntimeException | Error e) {
       round.failure = e;
     }
-    synchronized (this) {
-      round.ended = true;
-      underWay = false;
-      notifyAll();
+    round.ended.complete(null);
+    if (interrupted) {
+      Thread.currentThread().interrupt();
     }
   }
 
   private final class Round {
     final List<Q> requests = new ArrayList<>();
+    final CompletableFuture<Void> ended = new CompletableFuture<>();
     R result;
     Throwable failure;
-    boolean ended;
 
     R outcome() {
       if (failure instanceof Error error) {

@@ -73,6 +73,11 @@ final class FormatUpgrade {
     }
 
     @Override
+    public void expectAppend() {
+      log.expectAppend();
+    }
+
+    @Override
     public void create(byte[] summary, byte[] body) {
       log.create(summary, body);
     }

@@ -22,7 +22,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -77,6 +79,7 @@ final class GroupCommitter {
    * the proposal is refused.
    */
   Optional<Receipt> offer(Proposal proposal) {
+    log.expectAppend();
     Commit commit = commits.join(proposal);
     commit.witness().ifPresent(Witness::leave);
     return Optional.ofNullable(commit.receipts().get(proposal.id()));
@@ -354,25 +357,33 @@ final class GroupCommitter {
   private final class Witness {
     private final long slot;
     private final boolean hasBatches;
-    private boolean wasTried;
+    private final AtomicBoolean isTaken = new AtomicBoolean();
+    private final CompletableFuture<Void> tried = new CompletableFuture<>();
 
     Witness(long slot, boolean hasBatches) {
       this.slot = slot;
       this.hasBatches = hasBatches;
     }
 
+    void leave() {
+      if (!isTaken.getAndSet(true)) {
+        write();
+      }
+      tried.join();
+    }
+
     /** An entry without batches needs one only to show that it has taken a lost entry's place. */
-    synchronized void leave() {
+    private void write() {
       boolean interrupted = Thread.interrupted();
       try {
-        if (!wasTried && (hasBatches || log.hasWitness(slot))) {
+        if (hasBatches || log.hasWitness(slot)) {
           log.leaveWitness(slot);
         }
       } catch (DeltaForgeException e) {
         // The batches are accepted, and their producers must be told so.
         LoggerFactory.getLogger(GroupCommitter.class).debug("Entry {} has no witness.", slot, e);
       } finally {
-        wasTried = true;
+        tried.complete(null);
         if (interrupted) {
           Thread.currentThread().interrupt();
         }
