@@ -5,12 +5,15 @@ import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.metadata.BatchAttempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.metadata.UploadContext;
+import dev.deltaforge.store.model.Part;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The process that judges uploads against the store and commits them, which is usually the leader.
@@ -30,9 +33,18 @@ public interface Acceptor {
    * @param batch has no locations
    * @param files their parts all lie in one file of the store
    * @param reader a random name of the process that wrote the file
+   * @param holders for each of the files' parts the hosts that have it, or else empty
    */
   record Handover(
-      JointBatch batch, UploadContext outlook, List<StagedBatch> files, String reader) {}
+      JointBatch batch,
+      UploadContext outlook,
+      List<StagedBatch> files,
+      String reader,
+      List<Set<String>> holders) {
+    static List<FilePosition> positionsOf(List<StagedBatch> files) {
+      return files.stream().flatMap(it -> it.lines().parts().stream()).map(Part::position).toList();
+    }
+  }
 
   /** Begins an upload. One of {@link #accept(Handover)} and {@link #end} should follow. */
   Ticket begin(String id);

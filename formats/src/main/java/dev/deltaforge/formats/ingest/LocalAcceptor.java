@@ -78,6 +78,7 @@ public final class LocalAcceptor implements Acceptor {
           knownReaders.add(upload.reader());
         }
       }
+      store.holders().note(Handover.positionsOf(upload.files()), upload.holders());
       Submitted accepted = ingest.acceptance().accept(upload);
       // Its client has given up any earlier try, as on a slow machine, so no run should wait for
       // that.

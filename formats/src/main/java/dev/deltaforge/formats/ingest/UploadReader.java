@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -61,9 +62,12 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads 
         ingest.markings().end(submission.id());
       }
     }
-    return handOver(
-        new Handover(JointBatch.of(submission, List.of()), ticket.outlook(), lines, ingest.name()),
-        file);
+    JointBatch batch = JointBatch.of(submission, List.of());
+    List<Set<String>> holders =
+        ticket.outlook().earlier() == null
+            ? ingest.store().holders().toReport(Handover.positionsOf(lines))
+            : List.of();
+    return handOver(new Handover(batch, ticket.outlook(), lines, ingest.name(), holders), file);
   }
 
   @Override
@@ -167,7 +171,7 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads 
       BatchIngestion ingestion, List<KeyedStream> sent, UploadReadAhead bytes, UploadFile file) {
     // Tiny uploads may come so fast that one is always being parsed.
     if (bytes.isComplete() && bytes.gathered() > TINY_BYTES) {
-      file.expect();
+      file.expect(bytes.gathered());
     }
     Marking marking = ingest.markingOf(ingestion, /* isWholeBatch= */ true);
     List<StagedBatch> parsed = ingest.receive(ingestion, sent, bytes, Optional.of(file), marking);

@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
  * once it is finished. Its writer and its readers must take turns.
  */
 final class HeldFile implements FileIO {
-  static final int MOST_BYTES = 2 << 20;
+  static final int MOST_BYTES = Runtime.getRuntime().maxMemory() < (512 << 20) ? 2 << 20 : 4 << 20;
 
   private final FileIO storage;
   private final String path;

@@ -8,14 +8,17 @@ import dev.deltaforge.zset.SegmentFile;
 import dev.deltaforge.zset.SegmentReader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -24,41 +27,89 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A lone upload is written at once. While a write is under way, later uploads gather until any
  * write ends, or their pack is full. They also wait for uploads that are being parsed.
+ *
+ * <p>The first pack of a burst is opened while its members are parsed. Its name has their count, so
+ * that is a guess, and a file that does not fit is deleted unwritten.
  */
 final class PackWriter {
-  /** HDFS takes this much in one piece, and a run prefetches it whole. */
+  /** A run prefetches this much whole. */
   private static final int MOST_BYTES = 2 * HeldFile.MOST_BYTES;
 
   /** A write that hangs, or a steady stream of uploads, holds up a pack for no longer. */
   private static final Duration LONGEST_GATHERING = Duration.ofMillis(200);
 
+  /** Uploads that were sent together have all arrived by then. */
+  private static final Executor ONCE_ALL_HAVE_ARRIVED =
+      CompletableFuture.delayedExecutor(80, TimeUnit.MILLISECONDS, Runnable::run);
+
+  /** In a steady stream most guesses would be wrong, and each costs a file. */
+  private static final long QUIET_BEFORE_A_BURST_NANOS = 1_000_000_000;
+
   private final Storage storage;
   private final Duration longestGathering;
+  private final Executor later;
   private Pack gathering;
   private int writes;
+  private long quietFromNanos = System.nanoTime();
 
-  /** The uploads that have arrived whole, and are being parsed. */
-  private final Set<String> expected = new HashSet<>();
+  /** The file that was opened for the next pack, or null. */
+  private SegmentFile guess;
+
+  /** The uploads that have arrived whole and are being parsed, with their sizes as sent. */
+  private final Map<String, Long> expected = new HashMap<>();
 
   PackWriter(Storage storage) {
-    this(storage, LONGEST_GATHERING);
+    this(storage, LONGEST_GATHERING, ONCE_ALL_HAVE_ARRIVED);
   }
 
-  PackWriter(Storage storage, Duration longestGathering) {
+  /** {@code later} makes the guesses. */
+  PackWriter(Storage storage, Duration longestGathering, Executor later) {
     this.storage = storage;
     this.longestGathering = longestGathering;
+    this.later = later;
   }
 
   /** Has packs wait for an upload, until it is written or {@linkplain #stopExpecting given up}. */
-  synchronized void expect(String upload) {
-    expected.add(upload);
+  synchronized void expect(String upload, long bytes) {
+    expected.put(upload, bytes);
+    if (System.nanoTime() - quietFromNanos >= 0) {
+      later.execute(this::openAhead);
+    }
+    quietFromNanos = System.nanoTime() + QUIET_BEFORE_A_BURST_NANOS;
   }
 
   synchronized void stopExpecting(String upload) {
     expected.remove(upload);
-    if (gathering != null && writes == 0 && expected.isEmpty()) {
+    if (expected.isEmpty() && gathering == null) {
+      takeGuess().ifPresent(SegmentFile::close);
+    } else if (expected.isEmpty() && writes == 0) {
       gathering.due.complete(null);
     }
+  }
+
+  /** Its name is no upload's, since one that outgrows the memory makes that file itself. */
+  private synchronized void openAhead() {
+    Pack begun = Objects.requireNonNullElseGet(gathering, Pack::new);
+    LongSummaryStatistics sizes =
+        expected.values().stream().mapToLong(it -> it).summaryStatistics();
+    if (guess == null
+        && !expected.isEmpty()
+        && sizes.getMax() <= HeldFile.MOST_BYTES
+        && begun.bytes + sizes.getSum() <= MOST_BYTES) {
+      List<String> uploads = new ArrayList<>(expected.keySet());
+      begun.members.forEach(member -> uploads.add(member.upload));
+      String name = Folders.uniqueName(nameOfPackFor(uploads).number());
+      guess =
+          new SegmentFile(
+              storage, new PackName(Folders.UPLOADS + "/" + name, uploads.size()).path());
+      guess.openAhead();
+    }
+  }
+
+  private Optional<SegmentFile> takeGuess() {
+    Optional<SegmentFile> taken = Optional.ofNullable(guess);
+    guess = null;
+    return taken;
   }
 
   /** Returns where an upload's parts lie, once they are durable. There must be at least one. */
@@ -99,12 +150,14 @@ final class PackWriter {
   }
 
   private List<List<Part>> writeInTurn(Pack pack) {
+    Optional<SegmentFile> opened;
     synchronized (this) {
       gathering = gathering == pack ? null : gathering;
       writes++;
+      opened = takeGuess();
     }
     try {
-      return writeAll(pack.members);
+      return writeAll(pack.members, fileFor(pack.members, opened));
     } finally {
       synchronized (this) {
         writes--;
@@ -115,16 +168,27 @@ final class PackWriter {
     }
   }
 
-  private List<List<Part>> writeAll(List<Member> members) {
-    String newest =
-        members.stream()
-            .map(Member::upload)
-            .max(Comparator.comparingLong(Folders::numberIn))
-            .orElseThrow();
-    String path = new PackName(newest, members.size()).path();
+  private SegmentFile fileFor(List<Member> members, Optional<SegmentFile> opened) {
+    PackName needed = nameOfPackFor(members.stream().map(Member::upload).toList());
+    if (opened
+        .flatMap(file -> PackName.of(file.path()))
+        .filter(it -> it.members() == needed.members() && it.number() >= needed.number())
+        .isPresent()) {
+      return opened.get();
+    }
+    opened.ifPresent(SegmentFile::close);
+    return new SegmentFile(storage, needed.path());
+  }
+
+  private static PackName nameOfPackFor(List<String> uploads) {
+    return new PackName(
+        Collections.max(uploads, Comparator.comparingLong(Folders::numberIn)), uploads.size());
+  }
+
+  private List<List<Part>> writeAll(List<Member> members, SegmentFile pack) {
     Workspace workspace = new Workspace(storage);
-    workspace.note(path);
-    try (SegmentFile pack = new SegmentFile(storage, path)) {
+    workspace.note(pack.path());
+    try (pack) {
       List<List<Part>> parts = members.stream().map(member -> member.copyTo(pack)).toList();
       pack.finish();
       workspace.mayBeNamed(true);
@@ -161,9 +225,14 @@ final class PackWriter {
 
     private static Part.Original copy(
         Part.Original original, SegmentReader reader, SegmentFile pack) {
-      byte[] bytes = new byte[Math.toIntExact(original.size())];
-      reader.file(original.file()).read(original.start(), bytes, 0, bytes.length);
-      return new Part.Original(pack.path(), pack.append(bytes, bytes.length), bytes.length);
+      byte[] piece = new byte[(int) Math.min(original.size(), 256 << 10)];
+      long start = pack.append(piece, 0);
+      for (long done = 0; done < original.size(); done += piece.length) {
+        int length = (int) Math.min(piece.length, original.size() - done);
+        reader.file(original.file()).read(original.start() + done, piece, 0, length);
+        pack.append(piece, length);
+      }
+      return new Part.Original(pack.path(), start, original.size());
     }
   }
 }

@@ -63,6 +63,7 @@ public final class Store implements AutoCloseable {
   private final UploadContexts outlooks;
   private volatile Supplier<Optional<Register.Entry>> deploymentSource = Optional::empty;
   private final PackWriter packs;
+  private final PartHolders holders;
   private volatile boolean isPastRestores;
 
   private final DamagedBodies damagedBodies = new DamagedBodies(this);
@@ -82,6 +83,7 @@ public final class Store implements AutoCloseable {
     this.hold = new UploadHold(storage);
     this.outlooks = new UploadContexts(storage, logs);
     this.packs = new PackWriter(storage);
+    this.holders = new PartHolders(storage);
   }
 
   /** Makes an empty store and opens it. Where there is one already, throws {@code BAD_USAGE}. */
@@ -313,6 +315,11 @@ public final class Store implements AutoCloseable {
   /** Starts the file of the upload that an outlook names. */
   public UploadFile fileOf(UploadContext outlook) {
     return new UploadFile(storage, packs, outlook.upload());
+  }
+
+  /** Returns what knows where the parts of uploads lie. */
+  public PartHolders holders() {
+    return holders;
   }
 
   /** Makes a refusal durable, unless its id has been accepted. Then it returns that receipt. */

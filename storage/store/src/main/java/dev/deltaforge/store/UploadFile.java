@@ -22,7 +22,7 @@ public final class UploadFile {
     this.packs = packs;
     path = new PackName(upload, 1).path();
     workspace = new Workspace(storage);
-    file = new HeldFile(storage, path, this::noteStored);
+    file = new HeldFile(storage, path, () -> noteStored(path));
   }
 
   /** Returns the storage in which to create the file. */
@@ -41,9 +41,11 @@ public final class UploadFile {
 
   /**
    * Says that the file will be finished in a moment, so that other uploads wait to share a pack.
+   *
+   * @param bytes the upload's size as it was sent
    */
-  public void expect() {
-    packs.expect(upload);
+  public void expect(long bytes) {
+    packs.expect(upload, bytes);
   }
 
   /** Must follow {@link #expect}, whatever has become of the file. */
@@ -58,8 +60,9 @@ public final class UploadFile {
     }
     List<Part> packed = packs.write(upload, file, parts);
     file.drop();
-    if (packed.get(0).index().file().equals(path)) {
-      noteStored();
+    String pack = packed.get(0).index().file();
+    if (PackName.of(pack).orElseThrow().members() == 1) {
+      noteStored(pack);
     }
     return packed;
   }
@@ -77,8 +80,8 @@ public final class UploadFile {
   }
 
   /** A guard may add to the batch, in a folder of the upload's name. */
-  private void noteStored() {
-    workspace.note(path);
+  private void noteStored(String pack) {
+    workspace.note(pack);
     workspace.note(upload);
   }
 }

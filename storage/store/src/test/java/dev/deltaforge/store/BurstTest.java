@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.faults.Intercepted;
+import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Batch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -91,6 +93,16 @@ class BurstTest {
   }
 
   @Test
+  void anEntrysFileIsOpenedBeforeTheHeadIsConfirmed() {
+    calls.clear();
+
+    submit(store, "b");
+
+    assertThat(calls.stream().map(it -> it.split(" ", 2)[0]))
+        .containsSubsequence("expectPut", "confirm");
+  }
+
+  @Test
   void aRunReadsBackOnlyTheEntriesOfOtherProcesses() {
     submit(rival, "b");
     submit(store, "c");
@@ -102,6 +114,18 @@ class BurstTest {
     assertThat(calls)
         .filteredOn(it -> it.startsWith("open"))
         .containsExactly("open [logs/batches/0/2]");
+  }
+
+  @Test
+  void aRunLocatesOnlyThePartsThatNoWriterHasReported() {
+    var reported = new FilePosition("uploads/reported", 0, 1 << 20);
+    var other = new FilePosition("uploads/other", 0, 1 << 20);
+    store.holders().note(List.of(reported), List.of(Set.of("host")));
+    calls.clear();
+
+    assertThat(store.holders().of(List.of(other, reported)))
+        .containsExactly(Set.of(), Set.of("host"));
+    assertThat(calls).containsExactly("holders [[" + other + "]]");
   }
 
   private CompletableFuture<Void> hold(String call) {

@@ -20,10 +20,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class PacksTest {
@@ -42,7 +45,7 @@ class PacksTest {
               release.join();
               return method.invoke(store.storage(), arguments);
             });
-    var packs = new PackWriter(slow, Duration.ofDays(1));
+    var packs = new PackWriter(slow, Duration.ofDays(1), never -> {});
     List<Thread> writers = new ArrayList<>();
     for (String id : List.of("a", "b", "c", "d")) {
       outlooks.put(id, store.outlook(id));
@@ -66,12 +69,12 @@ class PacksTest {
 
   @Test
   void aPackWaitsForTheUploadsThatAreBeingParsed() throws InterruptedException {
-    var packs = new PackWriter(store.storage(), Duration.ofDays(1));
+    var packs = new PackWriter(store.storage(), Duration.ofDays(1), never -> {});
     List<UploadFile> files =
         Stream.of("first", "second", "refused")
             .map(id -> new UploadFile(store.storage(), packs, store.outlook(id).upload()))
             .toList();
-    files.forEach(UploadFile::expect);
+    files.forEach(file -> file.expect(1));
 
     List<Thread> writers = new ArrayList<>();
     for (UploadFile file : files.subList(0, 2)) {
@@ -85,6 +88,47 @@ class PacksTest {
     }
 
     assertThat(members(store)).containsExactly(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0, true", "1, 1, false", "0, 2, false"})
+  void thePackThatWasOpenedAheadIsUsedOnlyByAllItsMembers(int written, int refused, boolean isUsed)
+      throws InterruptedException {
+    List<String> opened = new CopyOnWriteArrayList<>();
+    Storage watched =
+        Intercepted.storage(
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("createAhead")) {
+                opened.add((String) arguments[0]);
+              }
+              return method.invoke(store.storage(), arguments);
+            });
+    List<Runnable> guesses = new ArrayList<>();
+    var packs = new PackWriter(watched, Duration.ofDays(1), guesses::add);
+    List<UploadFile> files =
+        Stream.of("first", "second")
+            .map(id -> new UploadFile(store.storage(), packs, store.outlook(id).upload()))
+            .toList();
+    files.forEach(file -> file.expect(1));
+    guesses.forEach(Runnable::run);
+
+    List<String> named = new CopyOnWriteArrayList<>();
+    List<Thread> writers = new ArrayList<>();
+    for (UploadFile file : files.subList(0, written)) {
+      Segment word = Fixtures.write(file.files(), file.path(), "word");
+      List<Part> parts = List.of(new Part(word, word, 1, null, null, null));
+      writers.add(startUntilItWaits(() -> named.add(file.pack(parts).get(0).index().file())));
+    }
+    files.subList(written, written + refused).forEach(UploadFile::stopExpecting);
+    for (Thread writer : writers) {
+      writer.join();
+    }
+
+    assertThat(opened).hasSize(1);
+    assertThat(named)
+        .hasSize(written)
+        .allMatch(pack -> PackName.of(pack).orElseThrow().members() == written)
+        .allMatch(pack -> pack.equals(opened.get(0)) == isUsed);
   }
 
   @Test

@@ -39,9 +39,6 @@ public final class ClusterRunner implements Runner {
   /** To leave the pairs must multiply the cores by this, to make up for cold caches. */
   private static final double LEAST_GAIN = 1.5;
 
-  /** To ask where a smaller upload lies takes longer than to read it from afar. */
-  private static final long LEAST_BYTES_TO_LOCATE = 1 << 20;
-
   /** A leader that has been replaced loses its workers too, and learns why within this time. */
   private static final Duration TO_LEARN_OF_A_RIVAL = Duration.ofSeconds(2);
 
@@ -162,12 +159,9 @@ public final class ClusterRunner implements Runner {
     if (pairs.shards() == 0) {
       return large.readers(positions, shards);
     }
-    long bytes = positions.stream().mapToLong(FilePosition::bytes).sum();
     return ReadLocality.choose(
         positions,
-        bytes < LEAST_BYTES_TO_LOCATE * positions.size()
-            ? Collections.nCopies(positions.size(), Set.of())
-            : store.storage().holders(positions),
+        store.holders().of(positions),
         IntStream.range(0, shards).mapToObj(it -> List.of(hostOf(pairs, it, shards))).toList());
   }
 

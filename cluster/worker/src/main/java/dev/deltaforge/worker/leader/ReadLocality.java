@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -25,7 +26,8 @@ public final class ReadLocality {
    */
   public static int[] choose(
       List<FilePosition> splits, List<Set<String>> holders, List<List<String>> hosts) {
-    int[] shards = choose(holders, hosts);
+    int[] shards =
+        choose(holders, hosts, i -> sharesAPack(splits.get(i)) ? splits.get(i).path() : i);
     List<Integer> packed =
         IntStream.range(0, shards.length)
             .filter(split -> holders.get(split).isEmpty() && sharesAPack(splits.get(split)))
@@ -46,6 +48,13 @@ public final class ReadLocality {
    * @param hosts for each shard, the hosts that run it
    */
   static int[] choose(List<Set<String>> holders, List<List<String>> hosts) {
+    return choose(holders, hosts, split -> split);
+  }
+
+  /** The splits of one pack stay together while their shard has room, so it is opened once. */
+  private static int[] choose(
+      List<Set<String>> holders, List<List<String>> hosts, IntFunction<Object> packOf) {
+    Map<Object, Integer> readers = new HashMap<>();
     Map<String, List<Integer>> shardsAt = new HashMap<>();
     for (int shard = 0; shard < hosts.size(); shard++) {
       for (String host : hosts.get(shard)) {
@@ -57,13 +66,16 @@ public final class ReadLocality {
     Comparator<Integer> leastBusy = Comparator.comparingInt(shard -> counts[shard]);
     int[] shards = new int[holders.size()];
     for (int split = 0; split < shards.length; split++) {
+      int reader = readers.getOrDefault(packOf.apply(split), NONE);
       shards[split] =
           holders.get(split).stream()
               .flatMap(host -> shardsAt.getOrDefault(host, List.of()).stream())
               .filter(shard -> counts[shard] < most)
-              .min(leastBusy)
+              .min(
+                  Comparator.comparing((Integer shard) -> shard != reader).thenComparing(leastBusy))
               .orElse(NONE);
       if (shards[split] != NONE) {
+        readers.put(packOf.apply(split), shards[split]);
         counts[shards[split]]++;
       }
     }

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,18 @@ class ReadLocalityTest {
 
     assertThat(ReadLocality.choose(splits, Collections.nCopies(9, Set.of()), preferredWorkers(3)))
         .containsExactly(0, 1, 2, 0, 2, 1, 0, 1, 2);
+  }
+
+  @Test
+  void theUploadsOfAPackGoToOneOfItsHolders() {
+    List<FilePosition> splits =
+        Stream.of("a.2", "b.2", "a.2", "c.2", "c.2", "b.2")
+            .map(name -> new FilePosition("uploads/1-275jcw134fwm" + name + ".pack", 0, 1))
+            .toList();
+    Set<String> everywhere = new TreeSet<>(List.of("h0", "h1", "h2"));
+
+    assertThat(ReadLocality.choose(splits, Collections.nCopies(6, everywhere), preferredWorkers(3)))
+        .containsExactly(0, 1, 0, 2, 2, 1);
   }
 
   private static List<List<String>> preferredWorkers(int shards) {

@@ -8,7 +8,8 @@ import java.util.regex.Pattern;
  * The path of a <em>pack</em>, which is one file with the parts of one or more batches: {@code
  * uploads/NUMBER-RANDOM.MEMBERS.pack}.
  *
- * @param upload the name of its newest upload. Once that is behind the upload fence, all are
+ * @param upload a name with at least the number of its newest upload. Once that is behind the
+ *     upload fence, all are
  * @param members how many batches may name it
  */
 public record PackName(String upload, int members) {
