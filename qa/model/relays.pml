@@ -2,8 +2,9 @@
  * A piece on its way over the grid (docs/internals/workers.md). Two attempts of one task, on a pair
  * of workers, each make a piece of two parts, and push it to a relay. The leader picks one attempt,
  * which may be a shadow.
- * The relay passes on what it has, and the leader may carry any part too, from the relay or the
- * maker. Each part may be lost, late or repeated, and any worker may restart.
+ * The relay passes on what it has at any time, also before the next stage starts. The leader may
+ * carry any part too, from the relay or the maker.
+ * Each part may be lost, late or repeated, and any worker may restart.
  *
  * Checked: the reader gets both parts of the attempt that counts, and nothing of the other.
  */
@@ -37,6 +38,16 @@ active [2] proctype sender() {
   do
   :: COPY(_pid, RELAY, _pid, 0)
   :: COPY(_pid, RELAY, _pid, 1)
+  od
+}
+
+/* It is told only of the winner, but nothing depends on that. */
+active proctype relay() {
+  do
+  :: COPY(RELAY, READER, 0, 0)
+  :: COPY(RELAY, READER, 0, 1)
+  :: COPY(RELAY, READER, 1, 0)
+  :: COPY(RELAY, READER, 1, 1)
   od
 }
 

@@ -23,12 +23,8 @@ final class Dispatch {
   /** More orders take too long to encode in turn. */
   private static final int MOST_IN_TURN = 32;
 
-  private record Sender(int attempt, BitSet reached, WorkerWorkflow.Winner winner) {}
-
-  /**
-   * For each worker, the senders whose pieces for a shard it holds, and those it should pass on.
-   */
-  private record Whereabouts(Map<Connection, BitSet> held, Map<Connection, BitSet> toPassOn) {}
+  /** {@code relays} has the groups whose pieces should come from their second place. */
+  private record Sender(int attempt, BitSet reached, Winner winner, BitSet relays) {}
 
   private final WorkerWorkflow workflow;
   private final Stage<?> stage;
@@ -37,11 +33,6 @@ final class Dispatch {
   private final Map<Connection, List<Messages.Delivery>> deliveries = new LinkedHashMap<>();
 
   private final Map<Connection, Integer> ranks = new HashMap<>();
-
-  private final Map<List<Integer>, Whereabouts> whereaboutsByGroup = new HashMap<>();
-
-  /** One sender's routes for each number of groups that any has. */
-  private final Map<Integer, Routes<Connection>> groupings = new HashMap<>();
 
   // Most rounds start nothing, so these are made on demand.
   private List<Connection> hosts;
@@ -70,6 +61,13 @@ final class Dispatch {
     }
     Optional.ofNullable(partner).ifPresent(workflow::use);
     return Routes.over(hosts, groups, shard, worker, partner);
+  }
+
+  /** Returns the stage's relays, if these attempts send over a grid. */
+  Optional<Relays> relays() {
+    return hosts == null || groups == hosts.size()
+        ? Optional.empty()
+        : Optional.of(new Relays(workflow.id, stage, hosts, groups));
   }
 
   /**
@@ -118,53 +116,38 @@ final class Dispatch {
   private BitSet gatherInbox(Try attempt) {
     int shard = attempt.task.shard();
     BitSet all = new BitSet();
+    Map<Connection, BitSet> byHolder = new HashMap<>();
     for (Sender sender : senders()) {
       if (sender.reached.get(shard)) {
         all.set(sender.attempt);
+        if (!isOnItsWay(sender, shard, attempt.worker)) {
+          Connection holder = holderOf(sender.winner, sender.winner.routes().placeOf(shard));
+          if (rank(holder) > 0) {
+            byHolder.computeIfAbsent(holder, first -> new BitSet()).set(sender.attempt);
+          } else {
+            attempt.repairIn(workflow, stage).add(sender.attempt);
+          }
+        }
       }
     }
-
-    Whereabouts pieces = whereabouts(shard);
-    BitSet elsewhere = (BitSet) all.clone();
-    Optional.ofNullable(pieces.held.get(attempt.worker)).ifPresent(elsewhere::andNot);
-    pieces.toPassOn.forEach(
-        (holder, its) -> {
-          if (its.intersects(elsewhere)) {
-            BitSet due = (BitSet) its.clone();
-            due.and(elsewhere);
-            elsewhere.andNot(due);
+    byHolder.forEach(
+        (holder, due) ->
             deliveries
                 .computeIfAbsent(holder, first -> new ArrayList<>())
-                .add(new Messages.Delivery(shard, due, attempt.worker.address()));
-          }
-        });
-    elsewhere.stream().forEach(sender -> attempt.repairIn(workflow, stage).add(sender));
+                .add(new Messages.Delivery(shard, due, attempt.worker.address())));
     return all;
   }
 
-  /** Is the same for all shards of a group, so a stage on the grid works it out √n times. */
-  private Whereabouts whereabouts(int shard) {
-    List<Integer> group = groupings.values().stream().map(it -> it.groupOf(shard)).toList();
-    return whereaboutsByGroup.computeIfAbsent(
-        group,
-        first -> {
-          var pieces = new Whereabouts(new HashMap<>(), new HashMap<>());
-          for (Sender sender : senders) {
-            Connection maker = sender.winner.maker();
-            Connection place = sender.winner.routes().placeOf(shard);
-            note(pieces.held, maker, sender);
-            note(pieces.held, place, sender);
-            Connection holder = rank(place) >= rank(maker) ? place : maker;
-            if (rank(holder) > 0) {
-              note(pieces.toPassOn, holder, sender);
-            }
-          }
-          return pieces;
-        });
+  /** A relay that has been told to pass a piece on may have died or frozen before it did. */
+  private static boolean isOnItsWay(Sender sender, int shard, Connection reader) {
+    Routes<Connection> routes = sender.winner.routes();
+    return (sender.winner.wasRelayed(shard, reader) && sender.relays.get(routes.groupOf(shard)))
+        || sender.winner.maker() == reader
+        || routes.placeOf(shard) == reader;
   }
 
-  private static void note(Map<Connection, BitSet> byWorker, Connection worker, Sender sender) {
-    byWorker.computeIfAbsent(worker, first -> new BitSet()).set(sender.attempt);
+  private Connection holderOf(Winner winner, Connection place) {
+    return rank(place) >= rank(winner.maker()) ? place : winner.maker();
   }
 
   /** One that is unfit may be frozen, which would take a second to show. Takes null too. */
@@ -174,14 +157,25 @@ final class Dispatch {
         : ranks.computeIfAbsent(holder, it -> !it.answers() ? 0 : it.isFit() ? 2 : 1);
   }
 
+  private BitSet soundRelaysOf(Winner winner) {
+    BitSet sound = new BitSet();
+    List<Connection> places = winner.routes().places();
+    int least = Math.max(1, rank(winner.maker()));
+    for (int group = 0; group < places.size(); group++) {
+      sound.set(group, rank(places.get(group)) >= least);
+    }
+    return sound;
+  }
+
   private List<Sender> senders() {
     if (senders == null) {
       senders = new ArrayList<>();
-      workflow.winners.forEach(
-          (attempt, winner) ->
-              Optional.ofNullable(winner.done().reached().get(stage.number()))
-                  .ifPresent(reached -> senders.add(new Sender(attempt, reached, winner))));
-      senders.forEach(it -> groupings.put(it.winner.routes().places().size(), it.winner.routes()));
+      for (Winner winner : workflow.winners.values()) {
+        BitSet reached = winner.done().reached().get(stage.number());
+        if (reached != null) {
+          senders.add(new Sender(winner.done().attempt(), reached, winner, soundRelaysOf(winner)));
+        }
+      }
     }
     return senders;
   }

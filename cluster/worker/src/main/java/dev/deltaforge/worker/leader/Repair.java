@@ -75,7 +75,7 @@ final class Repair {
     boolean isPatient = System.nanoTime() - progressNanos < workflow.crew.patience().toNanos();
     for (Map.Entry<Integer, Lack> entry : bySender.entrySet()) {
       Lack lack = entry.getValue();
-      WorkerWorkflow.Winner sender = workflow.winners.get(entry.getKey());
+      Winner sender = workflow.winners.get(entry.getKey());
       List<Connection> holders =
           Stream.of(sender.routes().placeOf(attempt.task.shard()), sender.maker())
               .filter(it -> it != null && it != attempt.worker && !it.link().isClosed())
@@ -129,7 +129,7 @@ final class Repair {
 
   private void ask(Connection holder, List<Messages.Tail> wanted) {
     awaited.put(holder, new Asked(System.nanoTime(), holder.link().framesHeard()));
-    var nothing = new Messages.Fetched(new Messages.Parcel(workflow.id, List.of()), List.of());
+    var nothing = new Messages.Fetched(Messages.Parcel.of(workflow.id, List.of()), List.of());
     var unused =
         holder
             .link()

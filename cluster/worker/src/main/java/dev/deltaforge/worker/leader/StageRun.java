@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,8 +70,11 @@ final class StageRun<R extends Serializable> {
   private final long startNanos = System.nanoTime();
   private final Map<Integer, PendingTask> pending = new LinkedHashMap<>();
   private final Map<Integer, Try> tries = new HashMap<>();
-  private final Map<Integer, WorkerWorkflow.Winner> winnersByShard = new HashMap<>();
+  private final Map<Integer, Winner> winnersByShard = new HashMap<>();
   private final Map<Integer, Try> shadows = new HashMap<>();
+
+  /** Empty, unless the blocks take two hops. */
+  private Optional<Relays> relays = Optional.empty();
 
   /** Before this time, an attempt whose link was lost may still call a service. */
   private long quietFromNanos = System.nanoTime();
@@ -150,6 +154,7 @@ final class StageRun<R extends Serializable> {
     startMissing(dispatch);
     hedges.startDue(pending.values(), (task, worker) -> launch(task, worker, dispatch));
     dispatch.send();
+    relays = relays.or(dispatch::relays);
 
     if (tries.values().stream().anyMatch(it -> crew.hears(it.worker))
         || pending.values().stream().anyMatch(this::mustWait)) {
@@ -371,7 +376,9 @@ final class StageRun<R extends Serializable> {
         .forEach(worker -> worker.standing().failedAlone(attempt.task));
     pending.remove(shard);
 
-    winnersByShard.put(shard, new WorkerWorkflow.Winner(done, attempt.worker, attempt.routes));
+    Winner winner = new Winner(attempt);
+    winnersByShard.put(shard, winner);
+    relays.ifPresent(it -> it.won(winner));
     hedges.won(attempt);
     workflow.count(new TaskCounts(1, 0, 0, done.blocks()));
   }

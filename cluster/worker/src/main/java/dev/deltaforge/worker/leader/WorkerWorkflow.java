@@ -6,7 +6,6 @@ import dev.deltaforge.engine.task.WorkflowStatus;
 import dev.deltaforge.protocol.Machines;
 import dev.deltaforge.protocol.TaskCounts;
 import dev.deltaforge.worker.task.Messages;
-import dev.deltaforge.worker.task.Routes;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.HashMap;
@@ -30,9 +29,6 @@ public final class WorkerWorkflow implements Workflow {
   private static final Duration ROUND = Duration.ofMillis(25);
 
   private static final Object WAKE_UP = new Object();
-
-  /** An attempt that counts, and the workers that should hold its pieces. */
-  record Winner(Messages.Done done, Connection maker, Routes<Connection> routes) {}
 
   final long id = ThreadLocalRandom.current().nextLong();
   final Crew crew;

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -40,6 +41,7 @@ final class Blocks implements AutoCloseable {
   private final Map<Piece, List<ShuffleBlock>> arriving = new HashMap<>();
 
   private final Map<Piece, DeltaForgeException> refused = new HashMap<>();
+  private final Map<Integer, CompletableFuture<Void>> arrivals = new HashMap<>();
   private long lastArrivalNanos = System.nanoTime();
   private int firstStage;
 
@@ -61,6 +63,10 @@ final class Blocks implements AutoCloseable {
       sent.computeIfAbsent(new Piece(attempt, stage, shard), first -> new ArrayList<>())
           .add(spoolOf(stage).add(block));
       count++;
+    }
+
+    int attempt() {
+      return attempt;
     }
 
     int count() {
@@ -88,12 +94,13 @@ final class Blocks implements AutoCloseable {
   /** Takes the output of an attempt that has finished. */
   synchronized void keep(Output output) {
     pieces.putAll(output.sent);
+    arrivalOf(output.attempt).complete(null);
     notifyAll();
   }
 
   /** Takes copies, unless their stage is over. One without room fails whoever waits for it. */
-  synchronized void receive(List<Part> parts) {
-    for (Part part : parts) {
+  synchronized void receive(Messages.Parcel parcel) {
+    for (Part part : parcel.parts()) {
       try {
         if (part.piece().stage() >= firstStage && !pieces.containsKey(part.piece())) {
           receive(part);
@@ -102,8 +109,26 @@ final class Blocks implements AutoCloseable {
         refused.put(part.piece(), e);
       }
     }
+    if (parcel.endsPushOf() >= 0) {
+      arrivalOf(parcel.endsPushOf()).complete(null);
+    }
     lastArrivalNanos = System.nanoTime();
     notifyAll();
+  }
+
+  /** Completes once an attempt has finished here, or its push to this worker has ended. */
+  synchronized CompletableFuture<Void> arrivalOf(int attempt) {
+    return arrivals.computeIfAbsent(attempt, first -> new CompletableFuture<>());
+  }
+
+  /** Adds the pieces that are here of those that an attempt has sent to a shard, in any stage. */
+  synchronized void list(int attempt, int shard, Deque<Tail> into) {
+    for (int stage : spoolsByStage.keySet()) {
+      Piece piece = new Piece(attempt, stage, shard);
+      if (pieces.containsKey(piece)) {
+        into.add(new Tail(piece, 0));
+      }
+    }
   }
 
   /**

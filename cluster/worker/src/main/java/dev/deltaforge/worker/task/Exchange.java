@@ -1,6 +1,8 @@
 package dev.deltaforge.worker.task;
 
 import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.worker.link.Address;
 import dev.deltaforge.worker.link.Link;
 import dev.deltaforge.worker.task.Messages.Delivery;
@@ -8,7 +10,6 @@ import dev.deltaforge.worker.task.Messages.Piece;
 import dev.deltaforge.worker.task.Messages.Tail;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
@@ -17,9 +18,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /**
  * This worker's blocks of all workflows, and its links to its peers. It pushes without guarantees:
@@ -47,6 +51,7 @@ final class Exchange implements AutoCloseable {
         public void closed(Link link) {}
       };
 
+  private final ExecutorService forwards = Daemons.pool("forward", 2);
   private final Supplier<Spool> spools;
   private final byte[] secret;
   private final Map<Long, Blocks> byWorkflow = new HashMap<>();
@@ -71,12 +76,12 @@ final class Exchange implements AutoCloseable {
   }
 
   void receive(Messages.Parcel parcel) {
-    blocksOf(parcel.channel()).receive(parcel.parts());
+    blocksOf(parcel.channel()).receive(parcel);
   }
 
   Messages.Fetched fetch(Messages.Fetch fetch) {
     Deque<Tail> rest = new ArrayDeque<>(fetch.wanted());
-    var parcel = new Messages.Parcel(fetch.channel(), blocksOf(fetch.channel()).pack(rest));
+    var parcel = Messages.Parcel.of(fetch.channel(), blocksOf(fetch.channel()).pack(rest));
     return new Messages.Fetched(parcel, List.copyOf(rest));
   }
 
@@ -86,8 +91,8 @@ final class Exchange implements AutoCloseable {
   }
 
   /** Sends an attempt's pieces to their second places. Returns false if it has given up on one. */
-  boolean push(long workflow, Iterable<Piece> pieces, Routes<Address> routes) {
-    return send(workflow, byPlace(pieces, routes));
+  boolean push(long workflow, Blocks.Output output, Routes<Address> routes) {
+    return send(workflow, byPlace(output.pieces(), routes), output.attempt());
   }
 
   /** Runs an action once pieces that were pushed have arrived, if they ever do. */
@@ -111,46 +116,90 @@ final class Exchange implements AutoCloseable {
     return byPeer;
   }
 
-  /** Passes on what is here, and then what still comes. */
-  void forward(Messages.Forward order) throws InterruptedException {
-    List<Delivery> late = forward(order, order.deliveries(), Duration.ZERO);
-    for (long start = System.nanoTime();
-        !late.isEmpty() && System.nanoTime() - start < FOR_A_PUSH.toNanos(); ) {
-      late = forward(order, late, POLL);
-    }
+  void forward(Messages.Forward order) {
+    BitSet senders = new BitSet();
+    order.deliveries().forEach(it -> senders.or(it.senders()));
+    passOn(order.channel(), senders, here -> byReader(order, here));
   }
 
-  private List<Delivery> forward(Messages.Forward order, List<Delivery> due, Duration patience)
-      throws InterruptedException {
-    Blocks blocks = blocksOf(order.channel());
-    Map<Address, Deque<Tail>> byPeer = new HashMap<>();
-    List<Delivery> late = new ArrayList<>();
-    for (Delivery each : due) {
-      BitSet lacking = blocks.await(order.stage(), each.shard(), each.senders(), patience);
-      Deque<Tail> tails = byPeer.computeIfAbsent(each.to(), first -> new ArrayDeque<>());
-      each.senders().stream()
-          .filter(sender -> !lacking.get(sender))
-          .forEach(it -> tails.add(new Tail(new Piece(it, order.stage(), each.shard()), 0)));
-      if (!lacking.isEmpty()) {
-        late.add(new Delivery(each.shard(), lacking, each.to()));
+  void relay(Messages.Relay order) {
+    BitSet senders = new BitSet();
+    order.senders().forEach(it -> senders.set(it.attempt()));
+    passOn(order.channel(), senders, here -> byReader(order, here));
+  }
+
+  /** Passes on the pieces of the senders that are here, and those of each other once it is. */
+  private void passOn(
+      long workflow, BitSet senders, Function<BitSet, Map<Address, Deque<Tail>>> byReader) {
+    Blocks blocks = blocksOf(workflow);
+    BitSet here = new BitSet();
+    for (int at = senders.nextSetBit(0); at >= 0; at = senders.nextSetBit(at + 1)) {
+      CompletableFuture<Void> arrival = blocks.arrivalOf(at);
+      if (arrival.isDone()) {
+        here.set(at);
+      } else {
+        BitSet late = new BitSet();
+        late.set(at);
+        var unused = arrival.thenRun(() -> passOn(workflow, () -> byReader.apply(late)));
       }
     }
-    send(order.channel(), byPeer);
-    return late;
+    passOn(workflow, () -> byReader.apply(here));
+  }
+
+  private void passOn(long workflow, Supplier<Map<Address, Deque<Tail>>> byReader) {
+    forwards.execute(
+        () -> {
+          try {
+            var unused = send(workflow, byReader.get(), -1);
+          } catch (DeltaForgeException e) {
+            LoggerFactory.getLogger(Exchange.class).debug("The leader sees to what lacks.", e);
+          }
+        });
+  }
+
+  private static Map<Address, Deque<Tail>> byReader(Messages.Forward order, BitSet here) {
+    Map<Address, Deque<Tail>> byPeer = new HashMap<>();
+    for (Delivery each : order.deliveries()) {
+      Deque<Tail> tails = byPeer.computeIfAbsent(each.to(), first -> new ArrayDeque<>());
+      each.senders().stream()
+          .filter(here::get)
+          .forEach(it -> tails.add(new Tail(new Piece(it, order.stage(), each.shard()), 0)));
+    }
+    return byPeer;
+  }
+
+  private Map<Address, Deque<Tail>> byReader(Messages.Relay order, BitSet here) {
+    Blocks blocks = blocksOf(order.channel());
+    Map<Address, Deque<Tail>> byPeer = new HashMap<>();
+    for (int index = 0; index < order.readers().size(); index++) {
+      Address reader = order.readers().get(index);
+      int shard = order.firstShard() + index;
+      for (Messages.Sender sender : order.senders()) {
+        if (reader != null && here.get(sender.attempt()) && sender.shard() != shard) {
+          blocks.list(
+              sender.attempt(), shard, byPeer.computeIfAbsent(reader, first -> new ArrayDeque<>()));
+        }
+      }
+    }
+    return byPeer;
   }
 
   /**
    * Serves the peers in turn, as fast as each takes parcels, and gives up on one that takes none.
+   *
+   * @param pusher the attempt that made the pieces here, or else negative
    */
-  private boolean send(long workflow, Map<Address, Deque<Tail>> byPeer) {
+  private boolean send(long workflow, Map<Address, Deque<Tail>> byPeer, int pusher) {
+    byPeer.values().removeIf(Deque::isEmpty);
     Blocks blocks = blocksOf(workflow);
     boolean hasSentAll = true;
     while (!byPeer.isEmpty()) {
       boolean hasSent = false;
       for (Map.Entry<Address, Deque<Tail>> peer : byPeer.entrySet()) {
         Link link = linkTo(peer.getKey());
-        if (link.queuedBytes() < MOST_QUEUED_BYTES && !peer.getValue().isEmpty()) {
-          link.send(new Messages.Parcel(workflow, blocks.pack(peer.getValue())));
+        if (link.queuedBytes() < MOST_QUEUED_BYTES) {
+          List<Messages.Part> parts = blocks.pack(peer.getValue());
+          link.send(new Messages.Parcel(workflow, parts, peer.getValue().isEmpty() ? pusher : -1));
           hasSent = true;
         } else if (link.hasWrittenNothingFor(FOR_A_FULL_LINK)) {
           peer.getValue().clear();
@@ -167,6 +216,7 @@ final class Exchange implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    forwards.shutdownNow();
     peers.values().forEach(Link::close);
     byWorkflow.values().forEach(Blocks::close);
   }

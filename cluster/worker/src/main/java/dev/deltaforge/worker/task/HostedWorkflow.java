@@ -120,7 +120,7 @@ final class HostedWorkflow {
         checkWanted();
         long worked = System.nanoTime();
         blocks.keep(output);
-        boolean hasSentAll = exchange.push(id, output.pieces(), order.routes());
+        boolean hasSentAll = exchange.push(id, output, order.routes());
         var times =
             new AttemptLog.Times(
                 started - orderedNanos,

@@ -72,7 +72,21 @@ public final class Messages {
       implements Addressed {}
 
   /** Names a <em>piece</em>: all the blocks that one attempt sent to one task. */
-  public record Piece(int attempt, int stage, int shard) implements Serializable {}
+  public record Piece(int attempt, int stage, int shard) implements Serializable {
+    // A record's own methods are slow until the optimizing compiler has seen them.
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Piece it
+          && attempt == it.attempt
+          && stage == it.stage
+          && shard == it.shard;
+    }
+
+    @Override
+    public int hashCode() {
+      return (attempt * 31 + stage) * 8191 + shard;
+    }
+  }
 
   /** A piece's blocks from the one with this index on. */
   public record Tail(Piece piece, int first) implements Serializable {}
@@ -85,14 +99,34 @@ public final class Messages {
     }
   }
 
-  /** Has a bounded size, however large its pieces are. */
-  public record Parcel(long channel, List<Part> parts) implements Addressed {}
+  /**
+   * Has a bounded size, however large its pieces are.
+   *
+   * @param endsPushOf the attempt that has nothing more to push to this worker, or else negative
+   */
+  public record Parcel(long channel, List<Part> parts, int endsPushOf) implements Addressed {
+    public static Parcel of(long channel, List<Part> parts) {
+      return new Parcel(channel, parts, -1);
+    }
+  }
 
   /** The pieces that these attempts sent to a shard, and the worker that needs them. */
   public record Delivery(int shard, BitSet senders, Address to) implements Serializable {}
 
   /** Has a worker pass on pieces that were pushed to it. */
   public record Forward(long channel, int stage, List<Delivery> deliveries) implements Addressed {}
+
+  /** An attempt that counts, and the shard of its task. */
+  public record Sender(int attempt, int shard) implements Serializable {}
+
+  /**
+   * Has a worker pass on what these senders have pushed to it, for any stage. It leaves out what
+   * one sent to its own shard, since that is most likely read where it was made.
+   *
+   * @param readers the worker of each shard from {@code firstShard} on, or null for itself
+   */
+  public record Relay(long channel, List<Sender> senders, int firstShard, List<Address> readers)
+      implements Addressed {}
 
   /** Is a question, which is answered with a {@link Fetched}. */
   public record Fetch(long channel, List<Tail> wanted) implements Addressed {}

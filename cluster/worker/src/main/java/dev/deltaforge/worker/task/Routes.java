@@ -31,13 +31,17 @@ public record Routes<T>(List<T> places, int shards) implements Serializable {
    */
   public static <T> Routes<T> over(List<T> hosts, int groups, int from, T maker, T partner) {
     List<T> places = new ArrayList<>(groups);
+    int column = columnOf(from, groups, hosts.size());
     for (int group = 0; group < groups; group++) {
-      int start = Shards.first(group, groups, hosts.size());
-      int size = Shards.first(group + 1, groups, hosts.size()) - start;
-      T place = hosts.get(start + from % size);
+      T place = hosts.get(Shards.first(group, groups, hosts.size()) + column);
       places.add(place == maker ? partner : place);
     }
     return new Routes<>(places, hosts.size());
+  }
+
+  /** Returns which worker of each group takes the pieces that a shard's task makes. */
+  public static int columnOf(int from, int groups, int shards) {
+    return from % (shards / groups);
   }
 
   public T placeOf(int shard) {

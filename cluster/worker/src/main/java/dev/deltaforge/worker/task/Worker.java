@@ -1,7 +1,6 @@
 package dev.deltaforge.worker.task;
 
 import dev.deltaforge.engine.local.TaskHost;
-import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.cache.CachedFiles;
 import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Storage;
@@ -15,7 +14,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs tasks for whichever leaders connect. It holds only copies and decides nothing, so it may end
@@ -28,7 +26,6 @@ public final class Worker implements AutoCloseable {
   private final Exchange exchange;
   private final CacheWarmer warmer;
   private final ExecutorService fetches = Daemons.pool("fetch", 2);
-  private final ExecutorService forwards = Daemons.pool("forward", 2);
   private final Map<Link, Long> termsOfLeaders = new ConcurrentHashMap<>();
   private final AtomicInteger openWorkflows = new AtomicInteger();
   private volatile Messages.Retires retires;
@@ -77,7 +74,6 @@ public final class Worker implements AutoCloseable {
     exchange.close();
     warmer.close();
     fetches.shutdown();
-    forwards.shutdownNow();
   }
 
   /** A leader that has been replaced need not know that, and must keep no thread and no permit. */
@@ -92,16 +88,6 @@ public final class Worker implements AutoCloseable {
         });
     if (retires != null) {
       leader.send(retires);
-    }
-  }
-
-  private void forward(Messages.Forward order) {
-    try {
-      exchange.forward(order);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } catch (DeltaForgeException e) {
-      LoggerFactory.getLogger(Worker.class).debug("The leader sees to what lacks.", e);
     }
   }
 
@@ -120,7 +106,9 @@ public final class Worker implements AutoCloseable {
       } else if (message instanceof Messages.Leads leads) {
         follow(from, leads.term());
       } else if (message instanceof Messages.Forward order) {
-        forwards.execute(() -> forward(order));
+        exchange.forward(order);
+      } else if (message instanceof Messages.Relay order) {
+        exchange.relay(order);
       } else if (message instanceof Messages.Launch launch) {
         workflows.computeIfAbsent(launch.channel(), id -> begin(launch, from)).launch(launch);
       } else if (message instanceof Messages.Stop stop) {

@@ -600,6 +600,24 @@ class WorkerWorkflowTest {
   }
 
   @Test
+  void relaysPassPiecesOnBeforeTheNextStageStarts() throws IOException {
+    growTo(16);
+    int bytes = 200_000;
+    during =
+        (task, context) -> {
+          if (task.stage() == 0 && task.shard() == 1) {
+            context.send(1, 10, new byte[bytes]);
+          }
+        };
+    try (Workflow workflow = open()) {
+      long sent = run(workflow, 0, 0);
+
+      awaitThat(() -> machines.get(10).bytesCarried() > bytes);
+      run(workflow, 1, sent);
+    }
+  }
+
+  @Test
   void piecesOfManyParcelsArriveByPushAndThroughTheLeader() {
     during =
         (task, context) -> {
