@@ -5,23 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.deltaforge.store.model.SegmentList;
 import java.io.IOException;
 import java.io.Serializable;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
-import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -48,7 +45,6 @@ final class MessageCodec {
     BITS,
     INTS,
     ENUM,
-    RECORD,
     FIELDS,
     LIST,
     SET,
@@ -58,85 +54,24 @@ final class MessageCodec {
   }
 
   private static final Tag[] TAGS = Tag.values();
-  private static final Map<String, Class<?>> CLASSES = new ConcurrentHashMap<>();
 
   private static final Pattern PLAIN_COLLECTION =
       Pattern.compile(
           "java\\.util\\.(ArrayList|(Linked)?Hash(Map|Set)|ImmutableCollections\\$.*"
               + "|Collections\\$(Empty|Unmodifiable)(List|Set|Map))");
 
-  /** A collection comes back as the mutable one of its kind, in the same order. */
-  private static final ClassValue<Tag> TAG_OF =
-      new ClassValue<>() {
-        @Override
-        protected Tag computeValue(Class<?> type) {
-          if (type == SegmentList.class || PLAIN_COLLECTION.matcher(type.getName()).matches()) {
-            return List.class.isAssignableFrom(type)
-                ? Tag.LIST
-                : Set.class.isAssignableFrom(type) ? Tag.SET : Tag.MAP;
-          } else if (Serializable.class.isAssignableFrom(type)
-              && (type.isRecord() || holdsOnlyFields(type))) {
-            boolean isSpecial =
-                Stream.of(type.getDeclaredMethods())
-                    .anyMatch(
-                        it -> it.getName().matches("writeReplace|readResolve|(read|write)Object"));
-            return isSpecial ? Tag.OTHER : type.isRecord() ? Tag.RECORD : Tag.FIELDS;
-          }
-          return Map.<Class<?>, Tag>of(
-                  Integer.class,
-                  Tag.INT,
-                  Long.class,
-                  Tag.LONG,
-                  Double.class,
-                  Tag.DOUBLE,
-                  String.class,
-                  Tag.TEXT,
-                  byte[].class,
-                  Tag.BYTES,
-                  Duration.class,
-                  Tag.DURATION,
-                  int[].class,
-                  Tag.INTS,
-                  BitSet.class,
-                  Tag.BITS)
-              .getOrDefault(type, Enum.class.isAssignableFrom(type) ? Tag.ENUM : Tag.OTHER);
-        }
-      };
+  /** {@code layout} is null unless it is written as its fields. */
+  private record Kind(Tag tag, Layout layout) {}
 
-  private record Layout(List<Field> fields, Constructor<?> constructor) {}
+  private static final Map<Class<?>, Kind> KINDS = new ConcurrentHashMap<>();
 
-  private static final ClassValue<Layout> LAYOUTS =
-      new ClassValue<>() {
-        @Override
-        protected Layout computeValue(Class<?> type) {
-          try {
-            List<Field> fields = new ArrayList<>();
-            Constructor<?> constructor;
-            if (type.isRecord()) {
-              for (RecordComponent component : type.getRecordComponents()) {
-                fields.add(type.getDeclaredField(component.getName()));
-              }
-              constructor =
-                  type.getDeclaredConstructor(
-                      fields.stream().map(Field::getType).toArray(Class<?>[]::new));
-            } else {
-              Stream.of(type.getDeclaredFields())
-                  .filter(it -> (it.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
-                  .sorted(Comparator.comparing(Field::getName))
-                  .forEach(fields::add);
-              constructor = type.getDeclaredConstructor();
-            }
-            fields.forEach(field -> field.setAccessible(true));
-            constructor.setAccessible(true);
-            return new Layout(fields, constructor);
-          } catch (ReflectiveOperationException e) {
-            throw new LinkageError(type + " is no ordinary record.", e);
-          }
-        }
-      };
-
-  private final Map<Object, Integer> written = new IdentityHashMap<>();
+  private final List<Layout> layouts = new ArrayList<>();
   private final List<Object> read = new ArrayList<>();
+  private Map<Object, Integer> written;
+
+  /** By a layout's id, one more than its index in {@link #layouts}, or 0. */
+  private int[] layoutNumbers = {};
+
   private ByteBuffer bytes;
 
   private MessageCodec(ByteBuffer bytes) {
@@ -144,7 +79,8 @@ final class MessageCodec {
   }
 
   static byte[] encode(Object message) {
-    MessageCodec codec = new MessageCodec(ByteBuffer.allocate(1024));
+    MessageCodec codec = new MessageCodec(ByteBuffer.allocate(4096));
+    codec.written = new IdentityHashMap<>(128);
     try {
       codec.write(message);
     } catch (IllegalAccessException e) {
@@ -162,9 +98,12 @@ final class MessageCodec {
   }
 
   private void write(Object value) throws IllegalAccessException {
-    Tag tag = tagOf(value);
-    Integer seen = isShared(tag) ? written.get(value) : null;
-    room(1 + Long.BYTES).put((byte) (seen == null ? tag : Tag.SEEN).ordinal());
+    Kind kind = value == null ? null : kindOf(value.getClass());
+    Tag tag = kind == null ? Tag.NULL : kind.tag;
+    boolean isShared = kind != null && isShared(tag, kind.layout);
+    Integer seen = isShared ? written.get(value) : null;
+    tag = seen == null ? refine(tag, value) : Tag.SEEN;
+    room(1 + Long.BYTES).put((byte) tag.ordinal());
     if (seen != null) {
       bytes.putInt(seen);
       return;
@@ -193,12 +132,7 @@ final class MessageCodec {
         bytes.asIntBuffer().put(numbers);
         bytes.position(bytes.position() + Integer.BYTES * numbers.length);
       }
-      case RECORD, FIELDS -> {
-        write(value.getClass().getName());
-        for (Field field : LAYOUTS.get(value.getClass()).fields) {
-          write(field.get(value));
-        }
-      }
+      case FIELDS -> writeFields(value, kind.layout);
       case LIST, SET -> {
         bytes.putInt(((Collection<?>) value).size());
         for (Object element : (Collection<?>) value) {
@@ -213,13 +147,36 @@ final class MessageCodec {
         }
       }
     }
-    if (isShared(tag)) {
+    if (isShared) {
       written.put(value, written.size());
+    }
+  }
+
+  /** A message names each class once. The usual numbers need no tag. */
+  private void writeFields(Object value, Layout layout) throws IllegalAccessException {
+    if (layout.id >= layoutNumbers.length) {
+      layoutNumbers = Arrays.copyOf(layoutNumbers, Layout.count());
+    }
+    bytes.putShort((short) layoutNumbers[layout.id]);
+    if (layoutNumbers[layout.id] == 0) {
+      writeBytes(layout.name);
+      layouts.add(layout);
+      layoutNumbers[layout.id] = layouts.size();
+    }
+    for (int at = 0; at < layout.fields.length; at++) {
+      if (layout.types[at] == long.class) {
+        room(Long.BYTES).putLong(layout.fields[at].getLong(value));
+      } else if (layout.types[at] == int.class) {
+        room(Integer.BYTES).putInt(layout.fields[at].getInt(value));
+      } else {
+        write(layout.fields[at].get(value));
+      }
     }
   }
 
   private Object read() throws IOException, ReflectiveOperationException {
     Tag tag = TAGS[bytes.get()];
+    Layout layout = tag == Tag.FIELDS ? readLayout() : null;
     Object value =
         switch (tag) {
           case NULL -> null;
@@ -236,20 +193,9 @@ final class MessageCodec {
           case OTHER -> Serialization.fromBytes(readBytes());
           case ENUM -> {
             int ordinal = bytes.getInt();
-            yield readClass().getEnumConstants()[ordinal];
+            yield Class.forName((String) read()).getEnumConstants()[ordinal];
           }
-          case RECORD -> {
-            Layout layout = LAYOUTS.get(readClass());
-            yield layout.constructor.newInstance(readAll(layout.fields.size()));
-          }
-          case FIELDS -> {
-            Layout layout = LAYOUTS.get(readClass());
-            Object made = layout.constructor.newInstance();
-            for (Field field : layout.fields) {
-              field.set(made, read());
-            }
-            yield made;
-          }
+          case FIELDS -> layout.make(readFields(layout));
           case INTS -> {
             int[] numbers = new int[bytes.getInt()];
             bytes.asIntBuffer().get(numbers);
@@ -266,10 +212,71 @@ final class MessageCodec {
             yield map;
           }
         };
-    if (isShared(tag)) {
+    if (isShared(tag, layout)) {
       read.add(value);
     }
     return value;
+  }
+
+  private Layout readLayout() throws ClassNotFoundException {
+    int number = bytes.getShort();
+    if (number == 0) {
+      layouts.add(Layout.named(new String(readBytes(), UTF_8)));
+    }
+    return layouts.get((number == 0 ? layouts.size() : number) - 1);
+  }
+
+  private Object[] readFields(Layout layout) throws IOException, ReflectiveOperationException {
+    Object[] values = new Object[layout.types.length];
+    for (int at = 0; at < values.length; at++) {
+      if (layout.types[at] == long.class) {
+        values[at] = bytes.getLong();
+      } else if (layout.types[at] == int.class) {
+        values[at] = bytes.getInt();
+      } else {
+        values[at] = read();
+      }
+    }
+    return values;
+  }
+
+  /** It keeps only our own classes and the JDK's, since no message holds a class of a job's. */
+  private static Kind kindOf(Class<?> type) {
+    Kind known = KINDS.get(type);
+    if (known == null) {
+      Tag tag = tagOf(type);
+      known = new Kind(tag, tag == Tag.FIELDS ? new Layout(type) : null);
+      KINDS.put(type, known);
+    }
+    return known;
+  }
+
+  /** A collection comes back as the mutable one of its kind, in the same order. */
+  private static Tag tagOf(Class<?> type) {
+    if (type == SegmentList.class || PLAIN_COLLECTION.matcher(type.getName()).matches()) {
+      return List.class.isAssignableFrom(type)
+          ? Tag.LIST
+          : Set.class.isAssignableFrom(type) ? Tag.SET : Tag.MAP;
+    } else if (Serializable.class.isAssignableFrom(type)
+        && (type.isRecord() || holdsOnlyFields(type))) {
+      boolean isSpecial =
+          Stream.of(type.getDeclaredMethods())
+              .anyMatch(it -> it.getName().matches("writeReplace|readResolve|(read|write)Object"));
+      return isSpecial ? Tag.OTHER : Tag.FIELDS;
+    } else if (type == TreeMap.class || type == Collections.emptyNavigableMap().getClass()) {
+      return Tag.SORTED_MAP;
+    }
+    return Map.<Class<?>, Tag>of(
+            Boolean.class, Tag.TRUE,
+            Integer.class, Tag.INT,
+            Long.class, Tag.LONG,
+            Double.class, Tag.DOUBLE,
+            String.class, Tag.TEXT,
+            byte[].class, Tag.BYTES,
+            Duration.class, Tag.DURATION,
+            int[].class, Tag.INTS,
+            BitSet.class, Tag.BITS)
+        .getOrDefault(type, Enum.class.isAssignableFrom(type) ? Tag.ENUM : Tag.OTHER);
   }
 
   /** Returns whether it is one of our classes that count things, such as an operator's results. */
@@ -280,13 +287,11 @@ final class MessageCodec {
   }
 
   /** Half of a surrogate pair has no form in UTF-8. */
-  private static Tag tagOf(Object value) {
-    if (value == null) {
-      return Tag.NULL;
-    } else if (value instanceof Boolean flag) {
-      return flag ? Tag.TRUE : Tag.FALSE;
-    } else if (value instanceof TreeMap<?, ?> map && map.comparator() == null) {
-      return Tag.SORTED_MAP;
+  private static Tag refine(Tag ofItsClass, Object value) {
+    if (ofItsClass == Tag.TRUE) {
+      return (Boolean) value ? Tag.TRUE : Tag.FALSE;
+    } else if (ofItsClass == Tag.SORTED_MAP && ((SortedMap<?, ?>) value).comparator() != null) {
+      return Tag.OTHER;
     } else if (value instanceof String text) {
       for (int i = 0; i < text.length(); i++) {
         if (Character.isSurrogate(text.charAt(i))) {
@@ -294,12 +299,12 @@ final class MessageCodec {
         }
       }
     }
-    return TAG_OF.get(value.getClass());
+    return ofItsClass;
   }
 
   /** Returns whether a value that occurs again is written only once. */
-  private static boolean isShared(Tag tag) {
-    return tag.compareTo(Tag.TEXT) >= 0;
+  private static boolean isShared(Tag tag, Layout layout) {
+    return layout == null ? tag.compareTo(Tag.TEXT) >= 0 : !layout.isFlat;
   }
 
   private Object[] readAll(int count) throws IOException, ReflectiveOperationException {
@@ -308,14 +313,6 @@ final class MessageCodec {
       values[i] = read();
     }
     return values;
-  }
-
-  private Class<?> readClass() throws IOException, ReflectiveOperationException {
-    String name = (String) read();
-    if (!CLASSES.containsKey(name)) {
-      CLASSES.put(name, Class.forName(name));
-    }
-    return CLASSES.get(name);
   }
 
   private void writeBytes(byte[] value) {
