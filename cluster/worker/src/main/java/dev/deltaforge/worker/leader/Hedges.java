@@ -17,8 +17,8 @@ import java.util.stream.Stream;
  * workflow's thread. See journal/long-tails.md.
  */
 final class Hedges {
-  /** No task is slow before this time. */
-  static final Duration LEAST_BEFORE_HEDGE = Duration.ofMillis(200);
+  /** Even tasks that do nothing end so far apart. */
+  static final Duration JITTER = Duration.ofMillis(50);
 
   /** An attempt that has run or queued for so long makes up for a cold cache. */
   private static final Duration LONG_TASK = Duration.ofSeconds(2);
@@ -87,8 +87,12 @@ final class Hedges {
         worker = anyOther(task);
       } else if (isSlow(task)) {
         worker = forSlow(task);
-      } else if (newest.isQueued && isPartOfARun && hasTaken(task, LONG_TASK)) {
-        queued.add(task);
+      } else if (newest.isQueued && isPartOfARun) {
+        // Its owner may have been busy for only a moment.
+        worker = partners(task).filter(this::hasFreeThread).findFirst();
+        if (worker.isEmpty() && hasTaken(task, LONG_TASK)) {
+          queued.add(task);
+        }
       } else if (mayGuess && hasTaken(task, BEFORE_LATE_HEDGE)) {
         worker = idleFor(task).findFirst();
         mayGuess = false;
@@ -112,9 +116,12 @@ final class Hedges {
       return false;
     }
     long median = nanosOfWinners.get(nanosOfWinners.size() / 2);
-    boolean isAmongLast = 10 * nanosOfWinners.size() >= 9 * tasks;
-    return task.newest().nanosInPlace() > (isAmongLast ? median + median / 2 : 2 * median)
-        && hasTaken(task, isPartOfARun ? LEAST_BEFORE_HEDGE : BEFORE_LATE_HEDGE)
+    long slow = Math.max(Standing.LEAST_LATE.toNanos(), 2 * median);
+    if (10 * nanosOfWinners.size() >= 9 * tasks) {
+      slow = Math.min(slow, median + median / 2 + JITTER.toNanos());
+    }
+    return task.newest().nanosInPlace() > slow
+        && (isPartOfARun || hasTaken(task, BEFORE_LATE_HEDGE))
         && (task.tries.size() == 1 || hasTaken(task, BEFORE_A_THIRD));
   }
 

@@ -205,6 +205,11 @@ final class StageRun<R extends Serializable> {
         repair(attempt);
       } else if (report instanceof Messages.Done done) {
         finish(attempt, done);
+      } else if (report instanceof Messages.Retries) {
+        attempt.addTo(log);
+        attempt.restart();
+        workflow.count(new TaskCounts(0, 1, 0, 0));
+        var unused = failedOn(attempt);
       } else if (report instanceof Messages.Failed failed) {
         end(attempt, /* succeeded= */ false);
         if (!failed.isWorthARetry() || failedOn(attempt) >= MOST_FAILURES) {
@@ -259,6 +264,8 @@ final class StageRun<R extends Serializable> {
         } else if (worker != null) {
           borrowed.put(task, worker);
         }
+      } else if (task.tries.size() == 1 && task.newest().isQueued) {
+        offerShadow(task, dispatch);
       }
     }
     // A worker's own tasks come first, so a shadow has as long as its absence costs the stage.
@@ -284,11 +291,19 @@ final class StageRun<R extends Serializable> {
     hedges.ordered(attempt);
     dispatch.add(attempt, isRetry);
     isUrgent |= attempt.repair != null;
+    if (!isRetry) {
+      offerShadow(pendingTask, dispatch);
+    }
+  }
 
+  private void offerShadow(PendingTask pendingTask, Dispatch dispatch) {
+    Task<?> task = pendingTask.task;
+    Connection worker = pendingTask.newest().worker;
     Connection owner = crew.pair(task.shard()).get(0);
     if (owner != worker
-        && !isRetry
+        && pendingTask.shadow == null
         && owner.isFree()
+        && !owner.isFit()
         && owner.answers()
         && workflow.shuffles(stage)
         && !task.hasExternalEffects()) {
@@ -360,6 +375,10 @@ final class StageRun<R extends Serializable> {
     attempt.done = done;
     end(attempt, /* succeeded= */ true);
     PendingTask task = pending.get(shard);
+    // The task is sound, so the fault was theirs: a full disk, say.
+    task.failedOn.stream()
+        .filter(worker -> worker != attempt.worker && !task.runsOn(worker))
+        .forEach(worker -> worker.standing().failedAlone(attempt.task));
     for (Try loser : List.copyOf(task.tries)) {
       if (loser.number < attempt.number && !loser.wasQueued && !attempt.isShadow) {
         loser.expectWithin(workflow, 0);
@@ -367,13 +386,8 @@ final class StageRun<R extends Serializable> {
       stop(loser, /* hasLost= */ true);
     }
     if (task.shadow != null) {
-      task.shadow.expectWithin(
-          workflow, attempt.ageNanos() + Hedges.LEAST_BEFORE_HEDGE.toNanos() / 4);
+      task.shadow.expectWithin(workflow, attempt.ageNanos() + Hedges.JITTER.toNanos());
     }
-    // The task is sound, so the fault was theirs: a full disk, say.
-    task.failedOn.stream()
-        .filter(worker -> worker != attempt.worker)
-        .forEach(worker -> worker.standing().failedAlone(attempt.task));
     pending.remove(shard);
 
     Winner winner = new Winner(attempt);

@@ -15,6 +15,9 @@ import java.util.Map;
  * that fails starts its probation anew. Thread-safe.
  */
 final class Standing {
+  /** An attempt that ends sooner has not been late, though another may have beaten it. */
+  static final Duration LEAST_LATE = Duration.ofMillis(200);
+
   private static final int DEBT_OF_LATENESS = 4;
   private static final int MOST_DEBT = 2 * DEBT_OF_LATENESS;
 
@@ -23,8 +26,11 @@ final class Standing {
 
   private record Name(long workflow, int attempt) {}
 
+  /** From when an attempt holds its worker up, and from when it counts as late. */
+  private record Due(long nanos, long lateNanos) {}
+
   /** The attempts that have not reported, each with when it is due, or null. */
-  private final Map<Name, Long> dueNanos = new HashMap<>();
+  private final Map<Name, Due> dues = new HashMap<>();
 
   private int debt;
   private boolean isOnProbation;
@@ -37,20 +43,20 @@ final class Standing {
 
   /** Call this before the order is sent. */
   synchronized void began(long workflow, int attempt) {
-    dueNanos.put(new Name(workflow, attempt), null);
+    dues.put(new Name(workflow, attempt), null);
   }
 
   /** Sets when an attempt that no longer matters should end, unless it has ended. */
-  synchronized void expect(long workflow, int attempt, long nanos) {
-    dueNanos.replace(new Name(workflow, attempt), nanos);
+  synchronized void expect(long workflow, int attempt, long nanos, long lateNanos) {
+    dues.replace(new Name(workflow, attempt), new Due(nanos, lateNanos));
   }
 
   /** Takes an attempt's last report. */
   synchronized void hear(Messages.Report report) {
-    Long due = dueNanos.remove(new Name(report.channel(), report.attempt()));
+    Due due = dues.remove(new Name(report.channel(), report.attempt()));
     if (isFailing && report instanceof Messages.Failed failed && failed.isWorthARetry()) {
       owe(MOST_DEBT);
-    } else if (isPast(due)) {
+    } else if (due != null && isPast(due.lateNanos)) {
       owe(DEBT_OF_LATENESS);
     } else if (report instanceof Messages.Done) {
       owe(-1);
@@ -81,8 +87,8 @@ final class Standing {
 
   /** Returns whether an overdue attempt still has one of its threads. */
   synchronized boolean isBehind() {
-    for (Long due : dueNanos.values()) {
-      if (isPast(due)) {
+    for (Due due : dues.values()) {
+      if (due != null && isPast(due.nanos)) {
         return true;
       }
     }
@@ -99,7 +105,7 @@ final class Standing {
     isFailing &= isOnProbation;
   }
 
-  private static boolean isPast(Long nanos) {
-    return nanos != null && System.nanoTime() - nanos >= 0;
+  private static boolean isPast(long nanos) {
+    return System.nanoTime() - nanos >= 0;
   }
 }

@@ -13,7 +13,7 @@ final class Try {
   final int number;
   final Task<?> task;
   final Connection worker;
-  final long startNanos = System.nanoTime();
+  private long startNanos = System.nanoTime();
 
   /** Null, unless it maps records and may count. */
   final MapAttempts.Id mapping;
@@ -60,7 +60,8 @@ final class Try {
 
   /** Has its worker count as late if it takes longer in all. */
   void expectWithin(WorkerWorkflow workflow, long nanos) {
-    worker.standing().expect(workflow.id, number, startNanos + nanos);
+    long late = isShadow ? nanos : Math.max(nanos, Standing.LEAST_LATE.toNanos());
+    worker.standing().expect(workflow.id, number, startNanos + nanos, startNanos + late);
   }
 
   /** Notes that it has ended now. */
@@ -73,6 +74,12 @@ final class Try {
         now,
         done == null ? null : done.times(),
         done == null ? null : done.result());
+  }
+
+  /** Notes that its worker has started it again. */
+  void restart() {
+    startNanos = System.nanoTime();
+    movedNanos = startNanos;
   }
 
   /** Notes that an attempt ahead of it has ended. */

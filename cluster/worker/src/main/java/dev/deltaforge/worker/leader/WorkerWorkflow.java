@@ -26,7 +26,7 @@ import java.util.function.UnaryOperator;
  */
 public final class WorkerWorkflow implements Workflow {
   /** How often it looks for silent workers, missing pieces and slow tasks. */
-  private static final Duration ROUND = Duration.ofMillis(25);
+  private static final Duration ROUND = Duration.ofMillis(10);
 
   private static final Object WAKE_UP = new Object();
 

@@ -76,7 +76,8 @@ final class HostedWorkflow {
   private final class Attempt extends LaneContext {
     private final int stage;
     private final Messages.Order order;
-    private final long orderedNanos = System.nanoTime();
+    private long orderedNanos = System.nanoTime();
+    private boolean hasFailed;
     private volatile boolean isStopped;
     private volatile boolean isSuperseded;
     private volatile CallPermit permit;
@@ -107,17 +108,14 @@ final class HostedWorkflow {
           await(asked.renew());
           permit = asked;
         }
-        inject(FaultInjection.Moment.BEFORE_WORK);
-        Serializable result =
-            MapReporter.run(
-                order.instructions(),
-                this::tell,
-                reporter ->
-                    new TaskSupervisor(
-                        work.recordBudget(), this::checkWanted, reporter, this::giveUp),
-                this::runAfresh);
-        inject(FaultInjection.Moment.AFTER_WORK);
-        checkWanted();
+        Serializable result;
+        try {
+          result = work();
+        } catch (DeltaForgeException e) {
+          retryOrThrow(e);
+          orderedNanos = started = received = System.nanoTime();
+          result = work();
+        }
         long worked = System.nanoTime();
         blocks.keep(output);
         boolean hasSentAll = exchange.push(id, output, order.routes());
@@ -144,6 +142,39 @@ final class HostedWorkflow {
       }
     }
 
+    private Serializable work() {
+      inject(FaultInjection.Moment.BEFORE_WORK);
+      Serializable result =
+          MapReporter.run(
+              order.instructions(),
+              this::tell,
+              reporter ->
+                  new TaskSupervisor(
+                      work.recordBudget(), this::checkWanted, reporter, this::giveUp),
+              this::runAfresh);
+      inject(FaultInjection.Moment.AFTER_WORK);
+      checkWanted();
+      return result;
+    }
+
+    /**
+     * The leader would order the first retry here too, but a stage would wait for the round trip,
+     * and for a process's first serialized exception, which takes 50 ms.
+     */
+    private void retryOrThrow(DeltaForgeException failure) {
+      if (!new Messages.Failed(id, order.attempt(), failure).isWorthARetry()
+          || !work.isResident()
+          || order.isRetry()
+          || order.isShadow()
+          || order.needsPermit()
+          || !running.containsKey(order.attempt())) {
+        throw failure;
+      }
+      checkWanted();
+      hasFailed = true;
+      leader.send(new Messages.Retries(id, order.attempt()));
+    }
+
     private Serializable runAfresh() {
       if (output != null && hasPoison) {
         // A failure taints the other tasks' classes. To repeat them gains nothing.
@@ -168,7 +199,8 @@ final class HostedWorkflow {
     }
 
     private void inject(FaultInjection.Moment moment) {
-      work.faults().inject(moment, id + order.attempt(), !order.isRetry(), this::checkWanted);
+      long seed = id + (hasFailed ? ~order.attempt() : order.attempt());
+      work.faults().inject(moment, seed, !isRetry(), this::checkWanted);
     }
 
     private void giveUp(RuntimeException reason) {
@@ -238,7 +270,7 @@ final class HostedWorkflow {
 
     @Override
     public boolean isRetry() {
-      return order.isRetry();
+      return order.isRetry() || hasFailed;
     }
 
     @Override

@@ -162,6 +162,9 @@ public final class Messages {
   /** May follow a shadow's {@link Done}: each of its pieces has reached its second place. */
   public record Pushed(long channel, int attempt) implements Report {}
 
+  /** The attempt has failed for the first time, and starts again where it is. */
+  public record Retries(long channel, int attempt) implements Report {}
+
   public record Failed(long channel, int attempt, Throwable failure) implements Report {
     /** Returns whether the fault may be the moment's or the machine's, as a lack of threads is. */
     public boolean isWorthARetry() {

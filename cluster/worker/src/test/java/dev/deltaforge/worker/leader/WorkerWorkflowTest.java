@@ -215,6 +215,42 @@ class WorkerWorkflowTest {
   }
 
   @Test
+  void anOwnerThatWasBusyForAMomentTakesItsQueuedTaskBack() {
+    CompletableFuture<Void> onTheOwner = new CompletableFuture<>();
+    try (Workflow workflow = open()) {
+      Standing owner = pool.to(members.get(2).address()).standing();
+      owner.began(0, 0);
+      owner.expect(0, 0, System.nanoTime(), System.nanoTime());
+      during =
+          (task, context) -> {
+            owner.hear(new Messages.Retries(0, 0));
+            if (machineOf(context) == 2) {
+              onTheOwner.complete(null);
+            }
+            onTheOwner.join();
+          };
+
+      run(workflow, 0, 0);
+    }
+  }
+
+  @Test
+  void aFirstRetryNeedsNoOrder() {
+    during =
+        (task, context) -> {
+          if (!context.isRetry()) {
+            throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The store is busy.");
+          }
+        };
+    try (Workflow workflow = open()) {
+      run(workflow, 1, run(workflow, 0, 0));
+
+      assertThat(workflow.counts().retried()).isPositive();
+      assertThat(((WorkerWorkflow) workflow).winners.keySet()).anyMatch(it -> it < shards);
+    }
+  }
+
+  @Test
   void aShadowThatIsFirstCountsAndItsPartnerIsNotBlamed() {
     CompletableFuture<Void> end = new CompletableFuture<>();
     during =
