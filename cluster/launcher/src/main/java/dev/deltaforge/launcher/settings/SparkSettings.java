@@ -6,6 +6,7 @@ import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.process.JavaCommand;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Writes {@code spark-defaults.conf}. */
@@ -22,7 +23,22 @@ public final class SparkSettings {
   private static final int EXECUTOR_PORTS = 4;
   private static final int MOST_MACHINES_OF_A_TRIAL = 5;
 
+  /**
+   * What outlives one collection is mostly blocks of the shuffle, which last as long as their task.
+   * So they are copied once, and the heap does not shrink between tasks
+   * (journal/lighter-builds.md).
+   */
+  private static final String ON_ONE_CORE =
+      "-XX:+UseSerialGC -XX:MaxTenuringThreshold=1 -XX:MinHeapFreeRatio=45 -XX:MaxHeapFreeRatio=90";
+
+  private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
+
   private SparkSettings() {}
+
+  /** Java knows the option only on Linux. This machine speaks for the workers. */
+  private static boolean givesHugePagesOnRequest() throws IOException {
+    return Files.isReadable(HUGE_PAGES) && Files.readString(HUGE_PAGES).contains("[madvise]");
+  }
 
   /** A small or local cluster is for trying things, and would rather be up half a minute sooner. */
   public static boolean archivesClasses(ClusterFolder cluster) {
@@ -69,7 +85,8 @@ public final class SparkSettings {
     String executorOptions =
         String.join(
             " ",
-            cores == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
+            cores == 1 ? ON_ONE_CORE : "-XX:+UseParallelGC",
+            givesHugePagesOnRequest() ? "-XX:+UseTransparentHugePages" : "",
             JavaCommand.FIXED_LOCALE,
             JavaCommand.FEW_WAKE_UPS,
             "-XX:ActiveProcessorCount=" + cores,
