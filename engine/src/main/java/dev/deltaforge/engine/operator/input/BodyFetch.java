@@ -57,6 +57,7 @@ public record BodyFetch(InputLayout input, Shape key, int mapper, int quarantine
     InputConfig config = InputConfig.of(context);
     PackedRecords packed = new PackedRecords(this, context);
     if (config.isBulk()) {
+      PendingScan.SmallUploads.prefetch(config.parts().values(), context);
       config
           .parts()
           .forEach((ordinal, part) -> BulkLoad.send(this, ordinal, part, packed, context));
