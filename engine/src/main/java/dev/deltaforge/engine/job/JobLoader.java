@@ -52,6 +52,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
@@ -89,6 +90,12 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
 
   private final JobLoader root;
   private final LoadRecord record = new LoadRecord();
+
+  private volatile boolean loadsByName;
+  private final AtomicReference<Predicate<String>> foreseen = new AtomicReference<>();
+
+  /** The first so many of the defined classes are foreseen. */
+  private int foreseenClasses;
 
   // Only the root's are used.
   private final Map<String, JobLoader> modules = new ConcurrentHashMap<>();
@@ -280,6 +287,29 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
   /** Returns the classes that this loader has defined so far. */
   public List<Class<?>> definedClasses() {
     return List.copyOf(defined);
+  }
+
+  @Override
+  public void noteLoadByName() {
+    loadsByName = true;
+  }
+
+  /** Returns whether this is a module's, and has a class that its {@link ModuleReach} misses. */
+  public boolean hasUnforeseenClass() {
+    Optional<String> module = loadsByName ? moduleOf(this) : Optional.empty();
+    if (module.isEmpty()) {
+      return false;
+    }
+    synchronized (foreseen) {
+      if (foreseen.get() == null) {
+        foreseen.set(new ModuleReach(jars()).of(module.get(), bundle));
+      }
+      while (foreseenClasses < defined.size()
+          && foreseen.get().test(defined.get(foreseenClasses).getName().replace('.', '/'))) {
+        foreseenClasses++;
+      }
+      return foreseenClasses < defined.size();
+    }
   }
 
   /** Returns a loader of the same jars that has loaded nothing yet. */

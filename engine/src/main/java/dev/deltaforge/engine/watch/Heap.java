@@ -48,15 +48,25 @@ public final class Heap {
    * the reserve. Call it before anything that allocates.
    */
   public static boolean ranOut(Throwable thrown) {
+    Throwable lack = lackOfMemoryIn(thrown);
+    return lack != null && isAboutHeap(lack.getMessage());
+  }
+
+  /** As {@link #ranOut}, for any kind of memory. */
+  static boolean isOutOfMemory(Throwable thrown) {
+    return lackOfMemoryIn(thrown) != null;
+  }
+
+  private static Throwable lackOfMemoryIn(Throwable thrown) {
     Throwable cause = thrown;
     for (int depth = 0; cause != null && depth < DEEPEST_CAUSE; depth++) {
       if (cause instanceof OutOfMemoryError) {
         reserve = null;
-        return isAboutHeap(cause.getMessage());
+        return cause;
       }
       cause = cause.getCause();
     }
-    return false;
+    return null;
   }
 
   /** Returns whether the JVM itself has failed, as for lack of threads or of any kind of memory. */

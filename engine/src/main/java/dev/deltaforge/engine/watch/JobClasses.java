@@ -16,6 +16,9 @@ public interface JobClasses {
 
   JobPools pools();
 
+  /** Says that their code is about to load a class by its name. */
+  void noteLoadByName();
+
   /** Returns the context class loader of the job's tasks, if the job is divided into modules. */
   Optional<ClassLoader> sharedByModules();
 

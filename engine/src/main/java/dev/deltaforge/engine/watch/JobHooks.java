@@ -43,11 +43,24 @@ public final class JobHooks {
   public static void caught(Object thrown) {
     if (thrown instanceof TaskStop || thrown instanceof ExitError) {
       throw (Error) thrown;
-    } else if (thrown instanceof OutOfMemoryError) {
-      TaskMonitor.current().noteOutOfMemory();
+    } else if (Heap.isOutOfMemory((Throwable) thrown)) {
+      noteOutOfMemory();
     } else if (JobPools.isLeftBehind()) {
       JobPools.silence(Thread.currentThread());
       throw new TaskStop();
     }
+  }
+
+  /** Is called with each {@code Throwable} parameter, as a future hands one to its fallback. */
+  public static void given(Throwable thrown) {
+    if (Heap.isOutOfMemory(thrown)) {
+      noteOutOfMemory();
+    }
+  }
+
+  /** The thread may be one of the job's own, or make a costly call, and so be no task's. */
+  private static void noteOutOfMemory() {
+    TaskMonitor.current().noteOutOfMemory();
+    JvmHooks.callersLoader().ifPresent(job -> ((JobClasses) job).taint());
   }
 }

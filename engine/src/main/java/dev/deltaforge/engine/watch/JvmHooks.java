@@ -46,6 +46,11 @@ public final class JvmHooks {
     callersLoader().ifPresent(job -> ((JobClasses) job).pools().registerDrivers(job));
   }
 
+  /** Comes before a call that loads a class by its name. */
+  public static void beforeLoadByName() {
+    callersLoader().ifPresent(job -> ((JobClasses) job).noteLoadByName());
+  }
+
   /** The thread may work for the engine or another job next. */
   public static void afterLookUp() {
     if (LENT.get() != null) {

@@ -33,6 +33,8 @@ public final class TaskMonitor implements AutoCloseable {
   /** The optional work in which threads were given up. Each task's next attempt takes its own. */
   private static final Set<Object> GIVEN_UP = ConcurrentHashMap.newKeySet();
 
+  private static final AtomicLong SHORTAGES = new AtomicLong();
+
   /** The input records that a task maps. */
   public interface Records {
     /** Describes the record under way, should the process die on it. */
@@ -81,7 +83,7 @@ public final class TaskMonitor implements AutoCloseable {
   private long stepsBeforeKey;
   private Place place;
 
-  private boolean ranOutOfMemory;
+  private final long shortagesBefore = SHORTAGES.get();
   private boolean causedTaint;
   private boolean wasInterrupted;
   private boolean closed;
@@ -346,7 +348,7 @@ public final class TaskMonitor implements AutoCloseable {
 
   /** Says that the job's code has met a full heap, whether or not it caught the error. */
   public void noteOutOfMemory() {
-    ranOutOfMemory = true;
+    SHORTAGES.incrementAndGet();
     taint();
     Retirement.request("its heap has run out");
   }
@@ -356,8 +358,9 @@ public final class TaskMonitor implements AutoCloseable {
     return classes != null && classes.pools().directMemory().explains(thrown);
   }
 
+  /** Returns whether the job's code has met a lack of memory during the task, on any thread. */
   public boolean ranOutOfMemory() {
-    return ranOutOfMemory;
+    return SHORTAGES.get() != shortagesBefore;
   }
 
   /** Begins a sequence of records. */

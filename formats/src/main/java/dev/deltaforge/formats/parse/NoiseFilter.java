@@ -6,6 +6,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.input.RecordDecoder;
+import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.operator.input.ResultReader;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.watch.CallTimer;
@@ -160,8 +161,15 @@ public final class NoiseFilter {
       }
       return result != null
           && !isOff
+          && !hasUnforeseenClass()
           && line.kept.hasResult(reader.hashOf(line.row.bytes(), HEADER, line.keyEnd, result));
     }
+  }
+
+  /** No run sees noise, so an edit of such a class could pass for the same function. */
+  private boolean hasUnforeseenClass() {
+    return input.reading().orElseThrow().loader() instanceof JobLoader own
+        && own.hasUnforeseenClass();
   }
 
   private void turnOff() {

@@ -8,6 +8,7 @@ import dev.deltaforge.engine.job.BundleFile;
 import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobLoader;
+import dev.deltaforge.engine.job.ModuleReach;
 import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.engine.run.NoiseReport;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -20,7 +21,6 @@ import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -137,10 +137,9 @@ final class InputFunctions {
       return false;
     }
     var job = new JobCode("", graph, className, List.of(), PlanFingerprint.NONE, Map.of());
-    List<String> roots = new ArrayList<>(loader.bundle().parameters().values());
-    roots.add(module.get());
     return ModuleChanges.keeps(job, state, module.get())
-        && !new ModuleReach(loader.jars()).mayDifferFrom(new ModuleReach(theirs.jars()), roots);
+        && !new ModuleReach(loader.jars())
+            .mayDifferFrom(new ModuleReach(theirs.jars()), module.get(), loader.bundle());
   }
 
   /** Returns the module whose own code has made the input's function. */

@@ -61,6 +61,35 @@ class EditedModulesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"plain,1", "Dialect,0"})
+  void aLineIsNoNoiseIfALibraryLoadsTheJobsClassByAComputedName(String kind, int noise)
+      throws IOException {
+    String pages =
+        PAGES
+            .replace("Row(String id) {}", "Row(String id, String kind, String text) {}")
+            .replace(
+                "if (row.id().equals(\"rare\")) return new Row(Rare.text());",
+                """
+                try {
+                  Class.forName(row.kind().equals("plain") ? "java.lang.String" : row.kind());
+                } catch (ClassNotFoundException e) {
+                  throw new IllegalStateException(e);
+                }
+                row = new Row(row.id(), "", "");""");
+    Map<String, String> files =
+        Map.of("Pages.java", pages, "Dialect.java", "class Dialect {}", "Mine.java", MINE);
+    String line = "{'id':'a','kind':'%s','text':'%s'}";
+    try (ChangingStore site = new ChangingStore(folder)) {
+      site.ingest.trustFunctions();
+      Jobs.deploy(site.store, "Mine", List.of(JobJars.of(folder, "mine.jar", files, List.of())));
+      site.submit(line.formatted("plain", "a".repeat(300)));
+      site.run();
+
+      assertThat(site.submit(line.formatted(kind, "b".repeat(300))).noise()).isEqualTo(noise);
+    }
+  }
+
   private JobCode deploy(ChangingStore site, String edit) throws IOException {
     Map<String, String> files =
         Map.of(

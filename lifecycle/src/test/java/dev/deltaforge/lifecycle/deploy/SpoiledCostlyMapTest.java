@@ -57,17 +57,56 @@ class SpoiledCostlyMapTest {
   @TempDir Path folder;
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "try { return fills(id); } catch (Throwable e) { return \"wrong\"; }",
+        "try { return CompletableFuture.supplyAsync(() -> fills(id), Runnable::run).join(); }"
+            + " catch (CompletionException e) { return \"wrong\"; }",
+        "return CompletableFuture.supplyAsync(() -> fills(id), Runnable::run)"
+            + ".exceptionally(e -> \"wrong\").join();"
+      })
+  void aFallbackForALackOfMemoryIsNotSaved(String call) throws IOException {
+    String source =
+        SOURCE
+            .formatted(1)
+            .replace("Mine::ask", "Mine::tries")
+            .replace(
+                "static volatile",
+                """
+                static String fills(String id) {
+                  if (Outside.mkdir(id)) throw new OutOfMemoryError("Java heap space");
+                  return "right";
+                }
+                static String tries(String id) { %s }
+                static volatile"""
+                    .formatted(call.replace("Complet", "java.util.concurrent.Complet")));
+    try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
+        ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
+      deployAndSubmit(store, source, folder.resolve("key"));
+
+      Lifecycle.engine(store, runner).run(Jobs.current(store), Mode.AUTO);
+
+      assertThat(folder.resolve("key")).exists();
+      assertThat(store.head().table("right").digest().rows()).isEqualTo(1);
+    }
+  }
+
+  private void deployAndSubmit(Store store, String source, Path key) throws IOException {
+    Jobs.deploy(store, "Mine", List.of(JobJars.build(folder, folder.resolve("a.jar"), source)));
+    try (Ingest ingest = Jobs.ingest(store, 1)) {
+      Path batch = Files.writeString(folder.resolve("a.jsonl"), "{\"id\": \"" + key + "\"}");
+      ingest.submit(Submission.fresh(), List.of(batch));
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"cancellation", "error", "exception", "retries"})
   void after(String end) throws IOException {
     Path key = folder.resolve(end);
     String source = SOURCE.formatted(end.equals("retries") ? 2 : 1);
     try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
         ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
-      Jobs.deploy(store, "Mine", List.of(JobJars.build(folder, folder.resolve("a.jar"), source)));
-      try (Ingest ingest = Jobs.ingest(store, 1)) {
-        Path batch = Files.writeString(folder.resolve("a.jsonl"), "{\"id\": \"" + key + "\"}");
-        ingest.submit(Submission.fresh(), List.of(batch));
-      }
+      deployAndSubmit(store, source, key);
       Cancellations cancellations = new Cancellations();
       Engine engine = Lifecycle.engine(store, cancellations.cancellable(runner));
       Runnable run =

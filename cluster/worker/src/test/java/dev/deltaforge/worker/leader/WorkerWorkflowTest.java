@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -320,6 +321,16 @@ class WorkerWorkflowTest {
   @Test
   void aLackOfMemoryThatTheJobHasCaughtFailsTheTask() {
     during = (task, context) -> JobHooks.caught(new OutOfMemoryError("Java heap space"));
+
+    try (Workflow workflow = open()) {
+      assertThatThrownBy(() -> run(workflow, 0, 0)).isInstanceOf(OutOfMemoryError.class);
+    }
+  }
+
+  @Test
+  void soDoesOneThatAFutureReportsOnAnotherThread() {
+    var report = new ExecutionException(new OutOfMemoryError("Java heap space"));
+    during = (task, context) -> CompletableFuture.runAsync(() -> JobHooks.caught(report)).join();
 
     try (Workflow workflow = open()) {
       assertThatThrownBy(() -> run(workflow, 0, 0)).isInstanceOf(OutOfMemoryError.class);

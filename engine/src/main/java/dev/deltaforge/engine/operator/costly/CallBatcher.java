@@ -92,6 +92,13 @@ final class CallBatcher implements AutoCloseable {
     if (caller.failure() != null) {
       // The run fails, and keeps only the answers, which all came from sound classes.
       TaskMonitor.current().noteResultStands();
+    } else if (caller.hasMetTaint() && TaskMonitor.current().ranOutOfMemory()) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          """
+          The job has caught a lack of memory during the calls of '%s', so its answers do not count. \
+          Nothing was published; run again. If that goes on, give the process a larger heap."""
+              .formatted(map.name()));
     } else if (caller.hasMetTaint()) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,

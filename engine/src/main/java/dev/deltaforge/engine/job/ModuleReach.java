@@ -1,4 +1,4 @@
-package dev.deltaforge.lifecycle.deploy;
+package dev.deltaforge.engine.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,7 +10,6 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,11 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.objectweb.asm.ClassReader;
@@ -30,9 +29,10 @@ import org.objectweb.asm.ClassReader;
 /**
  * Tells whether a module could load any entry in which two jobs' jars differ. Runs note what a
  * module has loaded, but uploads call an input's function too, and note nothing. So this follows
- * every name in the module's classes, in any method and any text, and those of all services.
+ * every name in the module's classes, in any method and any text, and those of all services. An
+ * upload that meets any other class takes nothing for noise.
  */
-final class ModuleReach {
+public final class ModuleReach {
   /** Every build changes these. A module that reads one is found out by its runs. */
   private static final Pattern OF_THE_BUILD =
       Pattern.compile("META-INF/(MANIFEST\\.MF|maven/.*)|.*/");
@@ -53,7 +53,7 @@ final class ModuleReach {
   private final Map<String, List<Long>> resources = new HashMap<>();
   private final List<String> services = new ArrayList<>();
 
-  ModuleReach(List<JarFile> jars) {
+  public ModuleReach(List<JarFile> jars) {
     for (JarFile jar : jars) {
       jar.stream()
           .filter(it -> !OF_THE_BUILD.matcher(it.getName()).matches())
@@ -75,37 +75,38 @@ final class ModuleReach {
     }
   }
 
-  /** {@code roots} are the names of the module's class, and any other texts that it may read. */
-  boolean mayDifferFrom(ModuleReach other, Collection<String> roots) {
-    if (!resources.equals(other.resources)) {
-      return true;
-    }
+  /** Returns whether a module of the job with these jars could notice the other job's. */
+  public boolean mayDifferFrom(ModuleReach other, String module, Bundle bundle) {
     Set<String> changed = new HashSet<>(classes.keySet());
     changed.addAll(other.classes.keySet());
     changed.removeIf(it -> Objects.equals(classes.get(it), other.classes.get(it)));
-    Set<String> authors = changed.stream().map(ModuleReach::authorOf).collect(Collectors.toSet());
-    Deque<String> texts = new ArrayDeque<>(roots);
+    return !resources.equals(other.resources) || changed.stream().anyMatch(of(module, bundle));
+  }
+
+  /** Returns which classes, by their names with slashes, the module is expected to load. */
+  Predicate<String> of(String module, Bundle bundle) {
+    Deque<String> texts = new ArrayDeque<>(bundle.parameters().values());
+    texts.add(module);
     texts.addAll(services);
-    Set<String> reached = new HashSet<>();
+    Set<String> named = new HashSet<>();
+    Set<String> authorsWhoCompute = new HashSet<>();
     while (!texts.isEmpty()) {
       for (String name : namesIn(texts.remove())) {
-        if (changed.contains(name)) {
-          return true;
-        } else if (classes.containsKey(name) && reached.add(name)) {
+        if (named.add(name) && classes.containsKey(name)) {
           List<String> own = classes.get(name).stream().flatMap(it -> textsOf(it.array())).toList();
-          if (authors.contains(authorOf(name)) && own.stream().anyMatch(LOADS_BY_NAME::contains)) {
-            return true;
+          if (own.stream().anyMatch(LOADS_BY_NAME::contains)) {
+            authorsWhoCompute.add(authorOf(name));
           }
           texts.addAll(own);
         }
       }
     }
-    return false;
+    return name -> named.contains(name) || authorsWhoCompute.contains(authorOf(name));
   }
 
   /**
-   * Returns the start of a class's package, such as {@code com/example}. A library computes only
-   * its own names.
+   * Returns the start of a class's package, such as {@code com/example}. A library is expected to
+   * compute only its own names.
    */
   private static String authorOf(String name) {
     List<String> parts = List.of(name.split("/"));
