@@ -2,6 +2,7 @@ package dev.deltaforge.engine.task;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.io.LocalCipher;
 import dev.deltaforge.zset.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,6 +25,7 @@ public final class Spool implements AutoCloseable {
   private final AtomicLong budget;
   private final AtomicLong taken = new AtomicLong();
   private final AtomicLong fileSize = new AtomicLong();
+  private final LocalCipher cipher = LocalCipher.forNewFile();
   private FileChannel file;
 
   /** Takes memory from {@code budget}, which spools may share, and returns it on closing. */
@@ -42,7 +44,7 @@ public final class Spool implements AutoCloseable {
     long start = fileSize.getAndAdd(bytes.length);
     try {
       FileChannel channel = file();
-      for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
+      for (ByteBuffer rest = cipher.encrypt(start, bytes, 0, bytes.length); rest.hasRemaining(); ) {
         channel.write(rest, start + rest.position());
       }
       return new Spilled(channel, start, bytes);
@@ -128,6 +130,7 @@ public final class Spool implements AutoCloseable {
       } catch (IOException e) {
         throw failure(e);
       }
+      cipher.decrypt(start + position, into, offset, length);
       for (int done = 0; done < length; done += PAGE) {
         int page = (position + done) / PAGE;
         if (checksum(page, into, offset + done) != checksums[page]) {

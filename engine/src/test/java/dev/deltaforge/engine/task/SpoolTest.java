@@ -3,6 +3,7 @@ package dev.deltaforge.engine.task;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.store.io.LocalCipher;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -34,6 +35,23 @@ class SpoolTest {
         assertThat(Arrays.copyOfRange(read, 3, read.length))
             .isEqualTo(Arrays.copyOfRange(bytes, from, to));
       }
+    }
+  }
+
+  @Test
+  void underEncryptionItsFileHasNoRowInTheClear() throws Exception {
+    LocalCipher.turnOn();
+    try (Spool spool = new Spool(folder, new AtomicLong())) {
+      spool.add(bytes);
+      Field file = Spool.class.getDeclaredField("file");
+      file.setAccessible(true);
+      ByteBuffer stored = ByteBuffer.allocate(16);
+      ((FileChannel) file.get(spool)).read(stored, 100);
+
+      assertThat(stored.array()).isNotEqualTo(new byte[16]);
+      anyRangeOfASpilledBlockIsReadBack();
+    } finally {
+      System.clearProperty(LocalCipher.PROPERTY);
     }
   }
 

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.io.LocalCipher;
 import dev.deltaforge.zset.Checksums;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,6 +28,7 @@ final class TemporaryCopy implements ReadOnlyChannel {
   private final SeekableByteChannel file;
   private final List<Integer> checksums = new ArrayList<>();
   private final byte[] page = new byte[PAGE_BYTES];
+  private final LocalCipher cipher = LocalCipher.forNewFile();
   private int loaded = -1;
   private long size;
   private long position;
@@ -99,9 +101,10 @@ final class TemporaryCopy implements ReadOnlyChannel {
 
   private void append(int length) {
     checksums.add(checksum(length));
+    ByteBuffer bytes = cipher.encrypt(size, page, 0, length);
     size += length;
     try {
-      for (ByteBuffer bytes = ByteBuffer.wrap(page, 0, length); bytes.hasRemaining(); ) {
+      while (bytes.hasRemaining()) {
         file.write(bytes);
       }
     } catch (IOException e) {
@@ -116,7 +119,9 @@ final class TemporaryCopy implements ReadOnlyChannel {
     loaded = -1;
     try {
       InputStream in = Channels.newInputStream(file.position((long) number * PAGE_BYTES));
-      if (in.readNBytes(page, 0, length) < length || checksum(length) != checksums.get(number)) {
+      int count = in.readNBytes(page, 0, length);
+      cipher.decrypt((long) number * PAGE_BYTES, page, 0, count);
+      if (count < length || checksum(length) != checksums.get(number)) {
         throw new IOException("the copy fails its checksum");
       }
     } catch (IOException e) {

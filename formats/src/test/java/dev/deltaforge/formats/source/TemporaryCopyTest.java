@@ -1,5 +1,7 @@
 package dev.deltaforge.formats.source;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -8,11 +10,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.io.LocalCipher;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
@@ -20,6 +24,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TemporaryCopyTest {
+  @Test
+  void underEncryptionItIsNotInTheClear(@TempDir Path folder) throws IOException {
+    byte[] bytes = "secret ".repeat(20_000).getBytes(UTF_8);
+    FileChannel file = FileChannel.open(folder.resolve("copy"), CREATE, READ, WRITE);
+    LocalCipher.turnOn();
+
+    try (var copy = TemporaryCopy.of(new ByteArrayInputStream(bytes), file)) {
+      assertThat(Files.readString(folder.resolve("copy"), ISO_8859_1)).doesNotContain("secret");
+      assertThat(Channels.newInputStream(copy).readAllBytes()).isEqualTo(bytes);
+    } finally {
+      System.clearProperty(LocalCipher.PROPERTY);
+    }
+  }
+
   @Test
   void aFlippedBitIsAFaultOfTheMachine(@TempDir Path folder) throws IOException {
     byte[] bytes = new byte[200_000];

@@ -1,11 +1,13 @@
 package dev.deltaforge.s3;
 
+import dev.deltaforge.store.io.LocalCipher;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -18,6 +20,7 @@ final class PartBuffer implements AutoCloseable {
   private static final int MEMORY_BYTES = 1 << 20;
 
   private final ByteArrayOutputStream tail = new ByteArrayOutputStream();
+  private final LocalCipher cipher = LocalCipher.forNewFile();
   private RandomAccessFile file;
   private long size;
 
@@ -40,9 +43,14 @@ final class PartBuffer implements AutoCloseable {
         Files.delete(path);
       }
     }
-    file.write(tail.toByteArray());
-    file.write(bytes, offset, length);
+    append(tail.toByteArray(), 0, tail.size());
+    append(bytes, offset, length);
     tail.reset();
+  }
+
+  private void append(byte[] bytes, int offset, int length) throws IOException {
+    ByteBuffer stored = cipher.encrypt(file.getFilePointer(), bytes, offset, length);
+    file.write(stored.array(), stored.arrayOffset(), length);
   }
 
   /** Returns the bytes, to be read any number of times. Nothing may be written afterwards. */
@@ -81,6 +89,7 @@ final class PartBuffer implements AutoCloseable {
       }
       file.seek(position);
       int count = file.read(into, offset, length);
+      cipher.decrypt(position, into, offset, count);
       position += Math.max(0, count);
       return count;
     }

@@ -1,6 +1,7 @@
 package dev.deltaforge.spark.host;
 
 import dev.deltaforge.store.cache.DiskCache;
+import dev.deltaforge.store.io.LocalCipher;
 import dev.deltaforge.zset.BlockCache;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -12,6 +13,15 @@ import org.apache.spark.SparkConf;
  * @param lookupCacheBytes the budget of an executor's {@link BlockCache}, which is in memory
  */
 public record CacheSettings(DiskCache disk, long lookupCacheBytes) {
+  /** Returns whether Spark encrypts what it keeps on local disks. If so, this process does too. */
+  public static boolean followEncryption(SparkConf conf) {
+    boolean encrypts = Boolean.parseBoolean(conf.get("spark.io.encryption.enabled", "").strip());
+    if (encrypts) {
+      LocalCipher.turnOn();
+    }
+    return encrypts;
+  }
+
   /** The process's environment may name the folder. The rest is the application's to set. */
   public static CacheSettings of(SparkConf conf) {
     Optional<Path> folder =

@@ -13,6 +13,7 @@ import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.guard.Guard;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.protocol.RunReport;
+import dev.deltaforge.spark.host.CacheSettings;
 import dev.deltaforge.spark.shuffle.Routing;
 import dev.deltaforge.spark.spi.ShufflePlugin;
 import dev.deltaforge.spark.worker.WorkerPlugin;
@@ -95,6 +96,10 @@ final class Settings {
       SparkConf team = conf.clone();
       fillGaps(conf, new String(ours.readAllBytes(), StandardCharsets.UTF_8));
       fitTo(team, conf);
+      if (CacheSettings.followEncryption(conf)) {
+        // Its files are not encrypted, and Spark's own are.
+        conf.set(SHUFFLE_PLUGIN, "false");
+      }
       // A cluster's own settings must not apply here. An executor that is being decommissioned
       // would
       // keep its shards of small runs, since no public event tells of it.

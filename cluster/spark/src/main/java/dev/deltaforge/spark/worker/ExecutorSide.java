@@ -39,6 +39,7 @@ final class ExecutorSide implements ExecutorPlugin {
     if (!context.executorID().equals("driver")) {
       OptimizingCompiler.skip(conf.get("spark.deltaforge.unoptimized"));
     }
+    CacheSettings.followEncryption(conf);
     CacheSettings cache = CacheSettings.of(conf);
     resources =
         ExecutorResources.open(

@@ -2,10 +2,16 @@ package dev.deltaforge.spark.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.spark.host.CacheSettings;
 import dev.deltaforge.spark.worker.WorkerPlugin;
+import dev.deltaforge.store.cache.CachedFiles;
+import dev.deltaforge.store.io.LocalCipher;
+import dev.deltaforge.store.io.LocalStorage;
+import java.nio.file.Path;
 import java.util.Optional;
 import org.apache.spark.SparkConf;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SettingsTest {
 
@@ -48,6 +54,25 @@ class SettingsTest {
         .isEqualTo(180);
     assertThat(conf.get("spark.excludeOnFailure.task.maxTaskAttemptsPerNode")).isEqualTo("3");
     assertThat(conf.getSizeAsMb("spark.shuffle.mapOutput.minSizeForBroadcast")).isEqualTo(16);
+  }
+
+  @Test
+  void ifSparkEncryptsItsFilesNothingOfOursIsLeftInTheClear(@TempDir Path folder) {
+    SparkConf team =
+        new SparkConf(false)
+            .set("spark.io.encryption.enabled", "true")
+            .set("spark.deltaforge.shufflePlugin", "true")
+            .set("spark.deltaforge.cache.dir", folder.toString());
+    try {
+      SparkConf conf = Settings.withDefaults(team);
+
+      assertThat(LocalCipher.isOn()).isTrue();
+      assertThat(conf.get("spark.deltaforge.shufflePlugin")).isEqualTo("false");
+      assertThat(CacheSettings.of(conf).disk().wrap(new LocalStorage(folder), "store"))
+          .isNotInstanceOf(CachedFiles.class);
+    } finally {
+      System.clearProperty(LocalCipher.PROPERTY);
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.deltaforge.engine.watch.Retirement;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Daemons;
+import dev.deltaforge.store.io.LocalCipher;
 import dev.deltaforge.worker.leader.Connection;
 import dev.deltaforge.worker.leader.Lease;
 import dev.deltaforge.worker.link.Address;
@@ -67,6 +68,9 @@ final class ChildProcess {
         .forEach(command::add);
     // Each goes only once, since the operator may have given the same option.
     Stream.of(System.getProperty(PARENT_ONLY, "").split(",")).forEach(command::remove);
+    if (LocalCipher.isOn()) {
+      command.add("-D" + LocalCipher.PROPERTY + "=true");
+    }
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
     var builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
     // Their words are among the arguments already.

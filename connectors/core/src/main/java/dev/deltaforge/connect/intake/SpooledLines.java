@@ -3,13 +3,14 @@ package dev.deltaforge.connect.intake;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.source.FileSource;
+import dev.deltaforge.store.io.LocalCipher;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -21,6 +22,8 @@ import java.nio.file.Path;
 final class SpooledLines implements FileSource, Closeable {
   private final String name;
   private final RandomAccessFile file;
+  private final LocalCipher cipher = LocalCipher.forNewFile();
+  private volatile boolean endsWithLine = true;
 
   SpooledLines() throws IOException {
     Path path = Files.createTempFile("deltaforge-source-", ".jsonl");
@@ -34,19 +37,30 @@ final class SpooledLines implements FileSource, Closeable {
 
   /** Returns a stream for more lines, which begin a line. Close it before the first read. */
   OutputStream output() throws IOException {
-    if (file.length() > 0) {
-      file.seek(file.length() - 1);
-      if (file.read() != '\n') {
-        file.write('\n');
-      }
+    OutputStream lines =
+        new OutputStream() {
+          @Override
+          public void write(int one) throws IOException {
+            append(new byte[] {(byte) one}, 0, 1);
+          }
+
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            append(bytes, offset, length);
+          }
+        };
+    if (!endsWithLine) {
+      lines.write('\n');
     }
-    return new BufferedOutputStream(new FileOutputStream(file.getFD()), 1 << 16) {
-      /** A source may close what it is given, and the file must outlast that. */
-      @Override
-      public void close() throws IOException {
-        flush();
-      }
-    };
+    // A source may close what it is given, and the file outlasts that.
+    return new BufferedOutputStream(lines, 1 << 16);
+  }
+
+  private synchronized void append(byte[] bytes, int offset, int length) throws IOException {
+    ByteBuffer stored = cipher.encrypt(file.length(), bytes, offset, length);
+    file.seek(file.length());
+    file.write(stored.array(), stored.arrayOffset(), length);
+    endsWithLine = length == 0 ? endsWithLine : bytes[offset + length - 1] == '\n';
   }
 
   @Override
@@ -95,7 +109,9 @@ final class SpooledLines implements FileSource, Closeable {
   private synchronized int readAt(long position, byte[] into, int offset, int length) {
     try {
       file.seek(position);
-      return file.read(into, offset, length);
+      int count = file.read(into, offset, length);
+      cipher.decrypt(position, into, offset, count);
+      return count;
     } catch (IOException e) {
       throw unavailable(e);
     }

@@ -2,6 +2,7 @@ package dev.deltaforge.store.cache;
 
 import dev.deltaforge.errors.Usage;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.LocalCipher;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.io.FileIO;
 import java.nio.file.Path;
@@ -45,15 +46,21 @@ public record DiskCache(Optional<Path> chosenFolder, long capacityBytes) {
     return chosenFolder.orElse(Path.of(System.getProperty("java.io.tmpdir"), name));
   }
 
-  /** Returns the files of a store. What runs write is cached; batches and jars are read once. */
+  /**
+   * Returns the files of a store. What runs write is cached; batches and jars are read once. A
+   * cache outlives its process and so could keep no key, so one that encrypts its files has none.
+   */
   public FileIO wrap(Storage storage, String storeId) {
     if (chosenFolder.isEmpty() && !storage.location().contains("://")) {
       return storage;
     }
+    FileIO files = new PrefetchedFiles(storage, PREFETCH_BYTES, PREFETCH_TIMEOUT);
+    if (LocalCipher.isOn()) {
+      return files;
+    }
     CacheFolder folder =
         FOLDERS.computeIfAbsent(
             this, it -> new CacheFolder(folder(), capacityBytes, chosenFolder.isEmpty()));
-    FileIO files = new PrefetchedFiles(storage, PREFETCH_BYTES, PREFETCH_TIMEOUT);
     return new CachedFiles(files, storeId, folder, DiskCache::isWrittenByRuns);
   }
 
