@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Plants a secret by every route, in a random order, deletes its record, and takes the erasing
@@ -140,9 +139,6 @@ class RandomErasureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an expired version's entry names a hot key",
-      withExceptions = AssertionError.class)
   void theVersionLogNamesNoHotKey() throws IOException {
     eraseGroupOf(10_000);
   }

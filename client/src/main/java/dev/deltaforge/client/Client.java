@@ -334,7 +334,11 @@ public final class Client implements Service {
   @Override
   public List<String> cancel() {
     record Cancelled(List<String> cancelled) {}
-    return servers.ask(new Request("POST", "/v1/cancellations"), Cancelled.class).cancelled();
+    JsonNode begun = servers.askFor("last_begun", new Request("GET", "/v1/cancellations"));
+    Request request =
+        new Request("POST", "/v1/cancellations")
+            .withHeader(Headers.UP_TO, begun.get("last_begun").asLong());
+    return servers.ask(request, Cancelled.class).cancelled();
   }
 
   @Override

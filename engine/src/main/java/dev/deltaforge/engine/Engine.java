@@ -357,7 +357,7 @@ public final class Engine {
                   next.start(run, batches, choice), start -> next.compute(start, inEachAttempt()));
       RunResult result =
           choice.isFullOnRequest()
-              ? next.withoutRemnants(store, batches, computed, phases)
+              ? next.withoutRemnants(run, batches, computed, phases)
               : computed;
       Supplier<RunReport> commit = () -> next.commit(run, batches, result, startNanos);
       RunReport report =

@@ -6,10 +6,12 @@ import dev.deltaforge.engine.compaction.Compactor;
 import dev.deltaforge.engine.input.Erasure;
 import dev.deltaforge.engine.input.LostInput;
 import dev.deltaforge.engine.input.PendingInput;
+import dev.deltaforge.engine.input.QuotedKeys;
 import dev.deltaforge.engine.input.SampleReport;
 import dev.deltaforge.engine.job.JobBinding;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.LastBatchTimes;
+import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.report.ShardRunner;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.NoiseReport;
@@ -217,11 +219,17 @@ public final class NextVersion implements AutoCloseable {
    * Erases what lies outside the versions' files, once nothing but the commit is left to do. A full
    * run also repairs damage, so a failure here only goes into its reason.
    */
-  RunResult withoutRemnants(Store store, List<Batch> batches, RunResult result, Phases phases) {
+  RunResult withoutRemnants(Run run, List<Batch> batches, RunResult result, Phases phases) {
+    Store store = run.store();
     List<String> obstacles = new ArrayList<>();
     try {
       obstacles.addAll(phases.eraseRemnants(store, base));
       obstacles.addAll(store.remnants().erase(base, base.inputVersion() + batches.size()));
+      RunReport report =
+          result.report(run.job().graph(), 0, 0, Duration.ZERO, ProgressTracker.unwatched());
+      new QuotedKeys(store)
+          .obstacleAfter(base, JSON.valueToTree(report), result.state())
+          .ifPresent(obstacles::add);
     } catch (DeltaForgeException e) {
       obstacles.add(e.getMessage());
     }

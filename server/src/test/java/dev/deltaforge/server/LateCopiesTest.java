@@ -46,7 +46,7 @@ class LateCopiesTest extends ServerCase {
   private static final Map<String, String> WHY_HARMLESS =
       Map.of(
           "POST /v1/runs", "publishes only what is accepted",
-          "POST /v1/cancellations", "leaves the batches pending",
+          "POST /v1/cancellations", "names the last that had begun; see CancellationsTest",
           "POST /v1/inputs/{input}/files", "accepts nothing",
           "POST /v1/versions/{version}/pins", "only keeps a version longer",
           "POST /v1/versions/{version}/verifications", "only reads",

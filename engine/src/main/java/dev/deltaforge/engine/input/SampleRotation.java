@@ -54,6 +54,10 @@ public final class SampleRotation {
   private final List<Range> waiting;
   private final List<Slice> slices = new ArrayList<>();
 
+  static List<Range> queueIn(State state) {
+    return SAVED.readFrom(state).map(Saved::queue).orElse(List.of());
+  }
+
   /** Plans the sample of a run that has found {@code change}. If nothing changed, it is empty. */
   public SampleRotation(State base, List<String> inputs, Shards shards, InputChange change) {
     this.base = base;

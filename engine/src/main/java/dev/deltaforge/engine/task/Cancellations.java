@@ -13,7 +13,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -31,6 +33,11 @@ public final class Cancellations {
 
   private final Optional<Storage> storage;
   private final Map<Thread, Operation> underWay = new ConcurrentHashMap<>();
+
+  /** Operations are numbered on from here, so that another process's numbers name none of them. */
+  private final long firstNumber = ThreadLocalRandom.current().nextLong(1L << 52);
+
+  private final AtomicLong lastNumber = new AtomicLong(firstNumber);
 
   /** Its operations also obey the {@link CancelRequests} in this store. */
   public Cancellations(Storage storage) {
@@ -50,7 +57,7 @@ public final class Cancellations {
   /** Does the work, which must use a {@link #cancellable} runner on this thread. */
   public <T> T during(String name, Supplier<T> work) {
     Operation outer = CURRENT.get();
-    Operation operation = new Operation(name, outer);
+    Operation operation = new Operation(name, outer, lastNumber.incrementAndGet());
     underWay.put(Thread.currentThread(), operation);
     Optional<CancelRequests.Listener> requests =
         storage.map(it -> CancelRequests.listen(it, name, operation::cancel));
@@ -87,7 +94,18 @@ public final class Cancellations {
    * could finish.
    */
   public List<String> cancelAll() {
-    List<Operation> operations = List.copyOf(underWay.values());
+    return cancelUpTo(lastBegun());
+  }
+
+  /** Returns the number of the operation that began last. */
+  public long lastBegun() {
+    return lastNumber.get();
+  }
+
+  /** As {@link #cancelAll}, for those that had begun when {@link #lastBegun} gave this number. */
+  public List<String> cancelUpTo(long last) {
+    List<Operation> operations =
+        underWay.values().stream().filter(it -> it.number <= last && last <= lastBegun()).toList();
     operations.forEach(Operation::cancel);
     return operations.stream()
         .filter(Operation::awaitStop)
@@ -114,11 +132,13 @@ public final class Cancellations {
   private static final class Operation {
     private final String name;
     private final Operation outer;
+    private final long number;
     private final List<Workflow> workflows = new ArrayList<>();
     private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     private boolean cancelled;
 
-    Operation(String name, Operation outer) {
+    Operation(String name, Operation outer, long number) {
+      this.number = number;
       this.outer = outer;
       this.name = name;
     }

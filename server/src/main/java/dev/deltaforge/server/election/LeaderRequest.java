@@ -31,6 +31,7 @@ import java.util.concurrent.CompletionException;
   @Type(LeaderRequest.Verify.class),
   @Type(LeaderRequest.Sync.class),
   @Type(LeaderRequest.Cancel.class),
+  @Type(LeaderRequest.LastBegun.class),
   @Type(LeaderRequest.Export.class),
   @Type(LeaderRequest.ExportInputs.class)
 })
@@ -54,8 +55,11 @@ public sealed interface LeaderRequest {
   record Sync(ConnectorSpec.Kind kind, String name, SyncRequest request, long seen)
       implements LeaderRequest {}
 
-  /** Stops the run and the verifications under way. */
-  record Cancel() implements LeaderRequest {}
+  /** Stops the run and the verifications under way, but none that began after {@code upTo}. */
+  record Cancel(Long upTo) implements LeaderRequest {}
+
+  /** Asks what a {@link Cancel} is to name. */
+  record LastBegun() implements LeaderRequest {}
 
   record Export(long version, List<String> tables, Format format, String folder)
       implements LeaderRequest {}

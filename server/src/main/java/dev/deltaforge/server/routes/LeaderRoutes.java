@@ -24,6 +24,7 @@ import io.javalin.http.Handler;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -56,18 +57,24 @@ public final class LeaderRoutes {
         new Route(POST, "/v1/batches/{id}/takeover", WRITE, adminTasks, ask(this::takeOverJoint)),
         new Route(POST, "/v1/runs", WRITE, limiters.waits(), this::run),
         // Not behind the limiter of the verifications that it is to stop.
+        new Route(POST, "/v1/cancellations", ADMIN, limiters.waits(), ask(LeaderRoutes::cancel)),
         new Route(
-            POST,
+            GET,
             "/v1/cancellations",
             ADMIN,
             limiters.waits(),
-            ask(any -> new LeaderRequest.Cancel())),
+            ask(any -> new LeaderRequest.LastBegun())),
         new Route(
             GET, "/v1/workers", READ, adminTasks, ask(any -> new LeaderRequest.ListWorkers())),
         new Route(
             GET, "/v1/explanation", READ, adminTasks, ask(any -> new LeaderRequest.Explain())),
         new Route(POST, version + "/verifications", ADMIN, adminTasks, ask(LeaderRoutes::verify)),
         new Route(POST, version + "/exports", ADMIN, adminTasks, ask(this::export)));
+  }
+
+  private static LeaderRequest cancel(Context request) {
+    OptionalLong last = new RequestParameters(request).upTo();
+    return new LeaderRequest.Cancel(last.isPresent() ? last.getAsLong() : null);
   }
 
   private Handler ask(Function<Context, LeaderRequest> toLeaderRequest) {

@@ -170,8 +170,12 @@ public final class EngineWork implements LeaderWork {
       return service.verify(verify.version(), progress);
     } else if (request instanceof LeaderRequest.Sync sync) {
       return service.syncConnector(sync.kind(), sync.name(), sync.request(), sync.seen());
-    } else if (request instanceof LeaderRequest.Cancel) {
-      return Map.of("cancelled", service.cancel());
+    } else if (request instanceof LeaderRequest.LastBegun) {
+      return Map.of("last_begun", service.cancellations().lastBegun());
+    } else if (request instanceof LeaderRequest.Cancel cancel) {
+      Long last = cancel.upTo();
+      return Map.of(
+          "cancelled", last == null ? service.cancel() : service.cancellations().cancelUpTo(last));
     } else if (request instanceof LeaderRequest.Export export) {
       return service.export(export.version(), export.tables(), export.format(), export.folder());
     } else if (request instanceof LeaderRequest.ExportInputs export) {

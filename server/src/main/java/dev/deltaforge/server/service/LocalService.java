@@ -15,6 +15,7 @@ import dev.deltaforge.connect.Connectors;
 import dev.deltaforge.connect.deliver.Sinks;
 import dev.deltaforge.connect.intake.Sources;
 import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.input.QuotedKeys;
 import dev.deltaforge.engine.input.SampleReport;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
@@ -241,6 +242,7 @@ public class LocalService implements Service {
       connected()
           .engine()
           .mendBefore(report.version(), version -> deployments.makerOf(version).orElseGet(job));
+      new QuotedKeys(store).eraseBefore(report.version());
     }
     return report;
   }
@@ -422,6 +424,11 @@ public class LocalService implements Service {
   @Override
   public List<String> cancel() {
     return cancellations.cancelAll();
+  }
+
+  /** Returns the runs and verifications that this service has under way. */
+  public Cancellations cancellations() {
+    return cancellations;
   }
 
   @Override

@@ -1,5 +1,5 @@
 // The buttons that change something. Each is shown only to a token that may use it; the server checks too.
-import { hasToken, send } from "./api.js";
+import { get, hasToken, send } from "./api.js";
 import { byId } from "./dom.js";
 import { count } from "./format.js";
 
@@ -28,7 +28,7 @@ function notify(tone, text) {
 /** Sends a request and tells what came of it. Returns whether it succeeded. */
 async function act(method, path, query, describe, headers) {
   try {
-    notify("good", describe(await send(method, path, query, headers)));
+    notify("good", describe(await send(method, path, query, await headers?.())));
     return true;
   } catch (error) {
     // The banner is about to say why a run failed.
@@ -55,7 +55,7 @@ function bind(id, path, describe, headers) {
   button.onclick = async () => {
     if (button.ariaDisabled) return;
     button.ariaDisabled = "true";
-    await act("POST", path, [], describe, headers?.());
+    await act("POST", path, [], describe, headers);
     button.ariaDisabled = null;
   };
 }
@@ -63,10 +63,15 @@ function bind(id, path, describe, headers) {
 bind("run", "runs", ({ mode, version }) =>
   mode === "none" ? "Nothing to do: no batch is pending." : `Published version ${count(version)}.`,
 );
-bind("cancel", "cancellations", ({ cancelled }) => {
-  if (cancelled.includes("run")) return "Cancelled. The batches stay pending.";
-  return cancelled.length ? "Cancelled the verification." : "Nothing was under way.";
-});
+bind(
+  "cancel",
+  "cancellations",
+  ({ cancelled }) => {
+    if (cancelled.includes("run")) return "Cancelled. The batches stay pending.";
+    return cancelled.length ? "Cancelled the verification." : "Nothing was under way.";
+  },
+  async () => ({ "DeltaForge-Up-To": (await get("cancellations")).last_begun }),
+);
 bind(
   "cancel-deployment",
   "deployments/cancellations",

@@ -24,14 +24,14 @@ class RequestForwarderTest {
 
   @Test
   void eachCallIsExecutedOnceInWhicheverOrderItsCopiesCome() {
-    Call slow = sender.open(new LeaderRequest.Cancel());
-    Call fast = sender.open(new LeaderRequest.Cancel());
+    Call slow = sender.open(new LeaderRequest.Cancel(null));
+    Call fast = sender.open(new LeaderRequest.Cancel(null));
     assertThat(answer(fast).asInt()).isEqualTo(1);
     assertThat(answer(fast).asInt()).as("after a lost reply").isEqualTo(1);
     sender.close(fast);
     assertThat(answer(slow).asInt()).isEqualTo(2);
     sender.close(slow);
-    assertThat(answer(sender.open(new LeaderRequest.Cancel())).asInt()).isEqualTo(3);
+    assertThat(answer(sender.open(new LeaderRequest.Cancel(null))).asInt()).isEqualTo(3);
 
     answer(slow);
     answer(fast);

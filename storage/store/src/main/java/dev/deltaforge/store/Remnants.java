@@ -8,6 +8,7 @@ import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
+import dev.deltaforge.store.metadata.VersionLog;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
@@ -92,6 +93,16 @@ public final class Remnants {
             it ->
                 (it.holds() != null && !it.holds().equals(holds))
                     || it.jobBytes().filter(quotes).isPresent());
+  }
+
+  /** See {@link VersionLog#entriesBeside}. */
+  public List<VersionLog.Inline> entriesBeside(long version) {
+    return logs.versions().entriesBeside(version);
+  }
+
+  /** See {@link VersionLog#shareAnEpoch}. */
+  public boolean shareAnEpoch(long version, long other) {
+    return logs.versions().shareAnEpoch(version, other);
   }
 
   private void deleteNotes() {

@@ -64,6 +64,11 @@ public final class SkewedKeys implements Coordinator<long[], SkewedKeys.Growth> 
         .toList();
   }
 
+  /** Returns the keys of all operators, as a person would write them. */
+  public static List<String> textsIn(State state) {
+    return NOTE.readFrom(state).orElse(List.of()).stream().map(it -> it.key().text()).toList();
+  }
+
   /** As {@link Operator#copyNotes}. */
   public static void copy(State from, StateEdit to, String operator) {
     add(entriesOf(from, operator), to);

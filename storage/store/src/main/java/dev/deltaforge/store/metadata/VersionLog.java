@@ -12,12 +12,14 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /** The published versions. An entry's summary is the version, and its body the state. */
 public final class VersionLog {
@@ -271,6 +273,23 @@ public final class VersionLog {
   /** Reads a version's entry to its end, but no manifest. Returns false if the entry is gone. */
   public boolean hasWholeEntry(long number) {
     return log.read(slotOf(number), EntryFile::body).map(StateCodec::decodeRoot).isPresent();
+  }
+
+  /** What an entry itself holds: its version, and the part of its state that is in no manifest. */
+  public record Inline(Version version, State state) {}
+
+  /** Returns the entries before a version's that clean-up drops only with it, oldest first. */
+  public List<Inline> entriesBeside(long number) {
+    long slot = slotOf(number);
+    return LongStream.range(log.firstSpared(slot), slot)
+        .mapToObj(it -> log.read(it, e -> new Inline(versionIn(e), StateCodec.decode(e.body()))))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /** Returns whether clean-up drops the entries of two versions only together. */
+  public boolean shareAnEpoch(long one, long other) {
+    return log.firstSpared(slotOf(one)) == log.firstSpared(slotOf(other));
   }
 
   public Manifests manifests() {
