@@ -38,8 +38,8 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
   /**
    * What to build.
    *
-   * @param takesPending whether the first run includes the batches that are pending, which saves a
-   *     version if nobody else publishes them meanwhile
+   * @param takesPending whether the first run includes the batches that are pending, as it must if
+   *     no other job can publish them
    * @param beforeCommit may publish versions, and throws if the job is no longer wanted
    * @param deployment returns its number, to which an approval is tied
    * @param awaitsRelease is given the version after which a check has held the cutover. It may

@@ -130,9 +130,9 @@ public final class DeploymentRunner {
   }
 
   /**
-   * As {@link Engine#run}, for a process that makes a single run. It builds a new deployment first,
-   * unless another process is already doing so. If the build fails for any reason, the old job
-   * publishes the pending batches, and then the failure is thrown.
+   * As {@link Engine#run}, for a process that makes a single run. It also builds a new deployment,
+   * unless another process is already doing so. The old job publishes the pending batches, whether
+   * the build then succeeds or its failure is thrown. If it cannot, the new job does.
    */
   public RunReport runOnce(Mode mode, Progress progress) {
     long accepted = store.accepted();
@@ -157,7 +157,9 @@ public final class DeploymentRunner {
     }
     return cutOver.get().inputVersion() >= accepted
         ? cutOver.get()
-        : Engine.after(cutOver.get(), () -> engine.run(publisher(), Mode.AUTO, progress));
+        : cutOver
+            .get()
+            .followedBy(Engine.after(cutOver.get(), () -> engine.run(publisher(), mode, progress)));
   }
 
   private Optional<RunReport> buildUnlessOthersDo(Mode mode, Progress progress) {
@@ -171,10 +173,29 @@ public final class DeploymentRunner {
       }
       return Optional.empty();
     }
-    return deployments
-        .toBuild()
+    Optional<Build> beside = deployments.toBuild();
+    if (beside.isPresent() && !deployments.isLiveJobAway()) {
+      RunReport before = publishPending(progress);
+      return build(beside.get(), mode, false, held -> false, progress).map(before::followedBy);
+    }
+    return beside
         .or(() -> deployments.toBuildAlone().filter(it -> deployments.liveJob().isPresent()))
         .flatMap(it -> build(it, mode, true, held -> false, progress));
+  }
+
+  /** So the cutover has no batch, and the build has shown that the new job takes their records. */
+  private RunReport publishPending(Progress progress) {
+    try {
+      if (store.accepted() > store.head().inputVersion()) {
+        return engine.run(publisher(), Mode.AUTO, progress);
+      }
+    } catch (DeltaForgeException e) {
+      if (isCancellation(e)) {
+        throw e;
+      }
+      LOG.warn("The old job leaves the pending batches to the new one. {}", e.getMessage());
+    }
+    return Engine.idleAt(store.head());
   }
 
   /**

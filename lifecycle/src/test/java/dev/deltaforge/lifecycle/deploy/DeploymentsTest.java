@@ -136,13 +136,14 @@ class DeploymentsTest {
   }
 
   @Test
-  void aRunWithoutAServerSwitchesAndPublishesThePendingBatchesInOneVersion() {
+  void aRunWithoutAServerPublishesThePendingBatchesAndThenSwitches() {
     one.deploy(second);
     one.submit("notes", "fox");
 
     assertThat(one.run().inputVersion()).isEqualTo(2);
 
-    assertThat(jobs()).containsExactly("second", "first");
+    assertThat(jobs()).containsExactly("second", "first", "first");
+    assertThat(one.store.head().batchIds()).isEmpty();
     one.checkKeptVersions();
   }
 
