@@ -88,7 +88,11 @@ public final class LeftBehind {
       try (Store old = Store.open(Storage.at(oldLocation))) {
         // A store that `init` has made is a fresh start.
         if (restored.id().equals(old.id()) || restored.cameFromBackup()) {
-          Divergence.findLacking(old, restored, lacking);
+          List<String> found = new ArrayList<>();
+          Divergence.findLacking(old, restored, lacking.andThen(found::add));
+          if (found.isEmpty() && restored.id().equals(old.id())) {
+            Divergence.newerVersion(old, restored).ifPresent(lacking);
+          }
         }
       }
     }

@@ -61,6 +61,23 @@ class TakeoverTest {
   }
 
   @Test
+  void noStoreTakesOverWithAnOlderVersionThanReadersHaveSeen() throws IOException {
+    shop = new Shop(folder.resolve("moving"));
+    submit(shop.old, "pending").succeeded();
+    json("backup", shop.old, shop.backup, "--partitions=3");
+    long seen = json("run", shop.old).get("version").asLong();
+
+    shop.catchUp("--take-over").failed(2, "readers may have seen");
+    List<String> lacking = new ArrayList<>();
+    LeftBehind.find(shop.restored.toString(), shop.old.toString(), lacking::add);
+    assertThat(lacking).containsExactly("a version as new as " + seen);
+
+    json("run", shop.restored);
+    shop.catchUp("--take-over").succeeded();
+    assertThat(json("status", shop.restored).get("input_version").asLong()).isEqualTo(2);
+  }
+
+  @Test
   void aSealedStoreGivesOnlyTheVersionsThatAreAskedForByNumber() {
     shop.catchUp("--take-over").succeeded();
 

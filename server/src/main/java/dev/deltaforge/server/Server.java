@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -142,8 +143,8 @@ public final class Server implements AutoCloseable {
         () -> {
           var end = new CompletableFuture<Void>();
           ExecutorWait wait = watchdog.during(end);
-          Supplier<Runner> large = () -> runner(backend, wait);
           long term = election.term();
+          Supplier<Runner> large = () -> runner(backend, wait, () -> election.hasTermAfter(term));
           Supplier<Runner> runners =
               () ->
                   backend
@@ -168,8 +169,8 @@ public final class Server implements AutoCloseable {
   }
 
   /** A new runner would take the cluster from the next leader, so there is none after the term. */
-  private static Runner runner(Backend backend, ExecutorWait wait) {
-    if (!wait.goesOn(Duration.ZERO)) {
+  private static Runner runner(Backend backend, ExecutorWait wait, BooleanSupplier isDeposed) {
+    if (!wait.goesOn(Duration.ZERO) || isDeposed.getAsBoolean()) {
       throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This server no longer leads.");
     }
     return backend.runners().apply(wait);

@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.restore;
 
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
 import dev.deltaforge.store.Store;
@@ -7,6 +8,7 @@ import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -24,6 +26,22 @@ public final class Divergence {
     } finally {
       findLackingChanges(old, restored, lacking);
     }
+  }
+
+  /**
+   * Describes the old store's newest version, if readers who have seen it would get an older one
+   * from a restored store that has all its batches.
+   */
+  public static Optional<String> newerVersion(Store old, Store restored) {
+    return Damage.unlessDamaged(old::head)
+        .filter(
+            seen ->
+                seen.number() > restored.head().number()
+                    || sentAmong(restored.receiptsAfter(restored.head().inputVersion())).stream()
+                        .limit(1)
+                        .flatMap(pending -> old.acceptedAs(pending.id()).stream())
+                        .anyMatch(number -> number <= seen.inputVersion()))
+        .map(seen -> "a version as new as " + seen.number());
   }
 
   static void findLackingChanges(Store old, Store restored, Consumer<String> lacking) {

@@ -66,6 +66,8 @@ public record Takeover(Restore restore, Store old) {
           Restore.forgoCatchUp(restored);
         } else {
           Divergence.findLacking(restore.withIdsAndJobs(old), restored, this::refuseWithout);
+          Divergence.newerVersion(restore.withIdsAndJobs(old), restored)
+              .ifPresent(this::refuseOlder);
         }
       }
     } catch (DeltaForgeException e) {
@@ -85,6 +87,13 @@ public record Takeover(Restore restore, Store old) {
         ErrorCode.UNAVAILABLE,
         "%s still lacks %s. Stop all that uses it, and repeat the command."
             .formatted(restore.location(), lacking));
+  }
+
+  private void refuseOlder(String version) {
+    throw new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        "%1$s has all batches, but lacks %2$s, which readers may have seen. Run `deltaforge run %1$s`, with --mode full if no batch is pending, and repeat the command."
+            .formatted(restore.location(), version));
   }
 
   private void seal() {

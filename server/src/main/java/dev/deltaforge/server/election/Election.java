@@ -69,6 +69,11 @@ public interface Election extends AutoCloseable {
     return 0;
   }
 
+  /** Reads the store, and so knows of a later term even before this server has heard of it. */
+  default boolean hasTermAfter(long term) {
+    return false;
+  }
+
   @Override
   void close();
 }

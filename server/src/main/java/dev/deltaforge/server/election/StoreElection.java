@@ -231,6 +231,11 @@ public final class StoreElection implements Election {
   }
 
   @Override
+  public boolean hasTermAfter(long term) {
+    return folder.list().term() > term;
+  }
+
+  @Override
   public long term() {
     return terms.current();
   }
