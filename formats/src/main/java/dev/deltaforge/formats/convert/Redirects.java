@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,6 +27,10 @@ final class Redirects {
 
   private static final HexFormat ESCAPES = HexFormat.of().withPrefix("%").withUpperCase();
 
+  /** Crawlers differ in the host that they ask for if it has a letter such as {@code ß}. */
+  private static final List<UnaryOperator<String>> SPELLINGS =
+      List.of(host -> IDN.toASCII(host, IDN.ALLOW_UNASSIGNED), Punycode::ofHost);
+
   private Redirects() {}
 
   /** Returns why a 3xx with these values of {@code Location} is no move, if it is none. */
@@ -35,22 +40,23 @@ final class Redirects {
       return Optional.of(
           targets.isEmpty() ? "it redirects without a Location" : "it has several Locations");
     }
-    return leadsBack(withoutFragment(url), withoutFragment(targets.get(0)))
+    String target = withoutFragment(targets.get(0));
+    return SPELLINGS.stream().anyMatch(hosts -> leadsBack(withoutFragment(url), target, hosts))
         ? Optional.of("it redirects to itself")
         : Optional.empty();
   }
 
-  private static boolean leadsBack(String url, String target) {
+  private static boolean leadsBack(String url, String target, UnaryOperator<String> hosts) {
     if (target.isEmpty()) {
       return true;
     } else if (OFTEN_BARE.stream().anyMatch(it -> has(target, it) && !has(url, it))) {
       return false;
     }
     try {
-      URI own = inNormalForm(url, "");
+      URI own = inNormalForm(url, "", hosts);
       // URI.resolve would drop the path's last segment before a bare query.
       String whole = target.startsWith("?") ? url.split("\\?", 2)[0] + target : target;
-      URI next = own.resolve(inNormalForm(whole, own.getScheme()));
+      URI next = own.resolve(inNormalForm(whole, own.getScheme(), hosts));
       return next.equals(own) || next.normalize().equals(own);
     } catch (URISyntaxException | IllegalArgumentException garbled) {
       return target.equals(url);
@@ -62,14 +68,15 @@ final class Redirects {
   }
 
   /** Gives one spelling to all the URLs for which a crawler sends the same request. */
-  private static URI inNormalForm(String url, String usualScheme) throws URISyntaxException {
+  private static URI inNormalForm(String url, String usualScheme, UnaryOperator<String> hosts)
+      throws URISyntaxException {
     Matcher origin = ORIGIN.matcher(url);
     if (!origin.lookingAt()) {
       return new URI(escaped(url));
     }
     String scheme =
         origin.group(1) == null ? usualScheme : origin.group(1).toLowerCase(Locale.ROOT);
-    String host = IDN.toASCII(origin.group(2), IDN.ALLOW_UNASSIGNED).toLowerCase(Locale.ROOT);
+    String host = hosts.apply(origin.group(2)).toLowerCase(Locale.ROOT);
     String port = origin.group(3);
     boolean isImplied =
         port == null || port.isEmpty() || port.equals("https".equals(scheme) ? "443" : "80");
