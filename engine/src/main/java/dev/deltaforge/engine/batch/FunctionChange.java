@@ -24,6 +24,9 @@ public record FunctionChange(long deployment) {
    * one alone.
    */
   public Stamp stampOf(Stamp sent, PartLayout.Kind kind, FunctionChange waiting) {
+    if (KeyOrder.isSnapshotDate(sent)) {
+      return sent;
+    }
     boolean isUpsert = kind == PartLayout.Kind.UPSERT;
     LongStream live = masked(sent, isUpsert);
     return sent.withValidators(

@@ -123,6 +123,16 @@ public final class KeyOrder {
     record = kept == standIn.kept() ? standIn.sent() : kept;
   }
 
+  /** Returns the stamp of a delete that passes on a snapshot's date, as one in an export does. */
+  public static Stamp asSnapshotDate(Stamp value) {
+    return value.withValidators(LACKED);
+  }
+
+  /** Returns whether the stamp of a delete or of a deleted key has a snapshot's date. */
+  public static boolean isSnapshotDate(Stamp stamp) {
+    return stamp.hasValue() && has(stamp, LACKED);
+  }
+
   /** Starts on a key that has neither a record nor a stamp. */
   public void reset() {
     start(null, null, 0);
@@ -189,7 +199,7 @@ public final class KeyOrder {
 
   /** Returns whether the key's value is that of a snapshot which lacked it. */
   public boolean isDatedBySnapshot() {
-    return stamp.hasValue() && has(LACKED);
+    return isSnapshotDate(stamp);
   }
 
   /**
@@ -216,7 +226,7 @@ public final class KeyOrder {
       stamp = (line.hasValue() ? line : stamp).withValidators(stamp.validators());
       return Outcome.TOUCHES;
     }
-    if (has(LACKED) && (kind == PartLayout.Kind.UPSERT || line.hasValue())) {
+    if (has(stamp, LACKED) && (kind == PartLayout.Kind.UPSERT || line.hasValue())) {
       stamp = (isInDoubt() ? Stamp.NONE : stamp).withValidators(validatorsBut(LACKED).toArray());
     }
     long before = record;
@@ -262,10 +272,10 @@ public final class KeyOrder {
 
   /** Returns whether the key still has the record to which its value was tied. */
   public boolean isValueTiedToRecord() {
-    return has(record);
+    return has(stamp, record);
   }
 
-  private boolean has(long wanted) {
+  private static boolean has(Stamp stamp, long wanted) {
     for (long validator : stamp.validators()) {
       if (validator == wanted) {
         return true;

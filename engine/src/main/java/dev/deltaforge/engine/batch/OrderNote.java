@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.deltaforge.api.codec.RowWriter;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,6 +26,8 @@ public final class OrderNote {
   private static final Pattern FIELD = Pattern.compile(DELIMITER + "([0-9a-f]+):");
 
   private static final Pattern NEWEST = Pattern.compile("#newest:([0-9a-f]{32})#");
+
+  private static final String DATED = "#dated:";
 
   private OrderNote() {}
 
@@ -70,6 +73,19 @@ public final class OrderNote {
     newest.withValidators().appendTo(bytes);
     return content.replace(
         KEEPS_VALUES, KEEPS_VALUES + "#newest:" + HexFormat.of().formatHex(bytes.toArray()) + "#");
+  }
+
+  /** Adds the highest number that any of the batch's deletes passes on as a snapshot's date. */
+  public static String withHighestDate(String content, long date) {
+    return content.replace(SINCE_FORMAT_6, SINCE_FORMAT_6 + DATED + date + "#");
+  }
+
+  /** Returns what {@link #withHighestDate} has added. */
+  public static OptionalLong highestDateIn(String content) {
+    int start = content.indexOf(DATED) + DATED.length();
+    return start < DATED.length()
+        ? OptionalLong.empty()
+        : OptionalLong.of(Long.parseLong(content, start, content.indexOf('#', start), 10));
   }
 
   /**

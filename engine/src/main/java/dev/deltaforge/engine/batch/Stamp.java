@@ -46,6 +46,9 @@ public final class Stamp implements Serializable {
   /** The field in which a line of any input may give a web archive's date, as an export does. */
   public static final String ARCHIVE_DATE = "_deltaforge_fetched";
 
+  /** The field in which an exported delete says that its value is a snapshot's date. */
+  public static final String BY_SNAPSHOT = "_deltaforge_snapshot";
+
   private final int field;
   private final int nanos;
   private final long whole;

@@ -88,13 +88,13 @@ public final class DeclaredOrder {
               .map(Order::field)
               .anyMatch(schema.current().names()::contains);
       boolean compares =
-          schema.number() > 0
+          schema.versions().size() > 1
               && (!operations.marks().isEmpty()
                   || !state.segments(SetNames.quarantined(name)).isEmpty());
       NavigableMap<Integer, Versions> versions =
           Versions.in(compares ? pending.batches().getOrDefault(name, List.of()) : List.of());
       List<Part> parts =
-          Versions.differIn(versions.values())
+          Versions.differIn(versions.values()) || (compares && !schema.hasAllFieldsOfEveryVersion())
               ? pending.allParts(name)
               : holdsValues ? pending.partsOfEarlierOrders(name) : List.of();
       State kept = holdsValues || compares ? state : State.EMPTY;
@@ -187,8 +187,11 @@ public final class DeclaredOrder {
     private final KeyOrder order;
     private Place winner = Place.KEPT;
 
-    /** Where the record is that the winner has replaced, or null if its last line was noise. */
+    /** Where the record is that the winner has replaced. */
     private Place replaced;
+
+    /** Whether that record stood in for a later line. */
+    private boolean wasNoise;
 
     private long replacedSent;
 
@@ -237,11 +240,12 @@ public final class DeclaredOrder {
     public boolean wins(int part, int line, byte[] row, int keyEnd, int end) {
       advanceTo(part);
       long sentBefore = order.ownValidator();
-      boolean wasNoise = order.hasStandIn();
+      boolean hadStandIn = order.hasStandIn();
       if (order.take(row, keyEnd, end) != KeyOrder.Outcome.WINS) {
         return false;
       }
-      replaced = wasNoise ? null : winner;
+      replaced = winner;
+      wasNoise = hadStandIn;
       replacedSent = sentBefore;
       winner = new Place(part, line);
       winningValue = null;
@@ -268,10 +272,16 @@ public final class DeclaredOrder {
               ? sent()
               : fingerprintOf(winner, versions.live());
       // A part that is not listed has the version of this line, so its fingerprint has decided.
-      return line == replacedSent
-          || (replaced != null
-              && replaced.part < config.parts.size()
-              && line == fingerprintOf(replaced, versions.live()));
+      if (line == replacedSent || replaced.part >= config.parts.size()) {
+        return line == replacedSent;
+      } else if (!wasNoise) {
+        return line == fingerprintOf(replaced, versions.live());
+      } else if (order.hasStandIn() || winner.part >= config.parts.size()) {
+        return false;
+      }
+      byte[] standIn = bodies().recordOf(routed, replaced).toArray();
+      byte[] record = bodies().recordOf(routed, winner).toArray();
+      return bodies().live.repeats(record, replacedSent, standIn, routed.length(), versions.live());
     }
 
     /**

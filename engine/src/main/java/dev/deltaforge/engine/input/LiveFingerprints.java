@@ -5,17 +5,21 @@ import dev.deltaforge.engine.batch.Fingerprints;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
 import dev.deltaforge.engine.schema.BodyFormat.BodyProjector;
+import dev.deltaforge.engine.schema.FieldMixer;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.zset.Partitions;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Compares records as the live job sees them. A stored fingerprint covers the fields that were kept
@@ -38,8 +42,29 @@ public final class LiveFingerprints {
         byVersion
             .computeIfAbsent(version, it -> new BodyProjector(schema, it))
             .project(record.bytes(), keyEnd + PartLayout.FINGERPRINT, record.length());
+    return of(record.bytes(), keyEnd, body);
+  }
+
+  /**
+   * Returns whether a record repeats a line that was taken for noise before some field was dropped.
+   * Only that line's fingerprint is left, so the record that stands in for it supplies the field.
+   *
+   * @param live the version whose fields count
+   */
+  boolean repeats(byte[] record, long noise, byte[] standIn, int keyEnd, int live) {
+    byte[] body = Arrays.copyOfRange(record, keyEnd + PartLayout.FINGERPRINT, record.length);
+    byte[] other = Arrays.copyOfRange(standIn, keyEnd + PartLayout.FINGERPRINT, standIn.length);
+    FieldMixer mixer = new FieldMixer(schema, live);
+    return IntStream.rangeClosed(0, schema.number())
+        .filter(schema::has)
+        .mapToObj(version -> mixer.mix(body, other, version))
+        .flatMap(Optional::stream)
+        .anyMatch(mixed -> of(record, keyEnd, mixed) == noise);
+  }
+
+  private long of(byte[] record, int keyEnd, RowWriter body) {
     fingerprints
-        .add(record.bytes(), Partitions.PREFIX, keyEnd)
+        .add(record, Partitions.PREFIX, keyEnd)
         .addCondensed(body.bytes(), 0, body.length());
     return ByteBuffer.wrap(fingerprints.finish()).getLong();
   }

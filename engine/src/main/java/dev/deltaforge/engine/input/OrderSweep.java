@@ -7,7 +7,6 @@ import dev.deltaforge.engine.batch.OrderNote;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.engine.state.SetNames;
-import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import java.util.List;
 import java.util.Optional;
@@ -63,17 +62,19 @@ public final class OrderSweep {
    */
   public static long highestDate(String input, State state, PendingInput pending) {
     return pending.batches().getOrDefault(input, List.of()).stream()
-        .filter(Batch::snapshot)
         .mapToLong(it -> dateIn(it.content()))
         .reduce(dateNoteOf(input).readFrom(state).orElse(NO_DATE), Math::max);
   }
 
   /**
-   * Returns the number that dates the deletes of a batch with this content, or {@link #NO_DATE}.
+   * Returns the highest number that dates deletes of a batch with this content, or {@link
+   * #NO_DATE}.
    */
   public static long dateIn(String content) {
     Stamp newest = OrderNote.newestIn(content);
-    return newest.hasValue() && !newest.isTime() ? newest.number() : NO_DATE;
+    return Math.max(
+        newest.hasValue() && !newest.isTime() ? newest.number() : NO_DATE,
+        OrderNote.highestDateIn(content).orElse(NO_DATE));
   }
 
   private static Note<Long> dateNoteOf(String input) {

@@ -27,7 +27,7 @@ public record BatchSchema(Store store, String job, Input<?> input) {
    * job, so compare it with {@link Schemas#peek} before the batch is accepted.
    */
   public InputSchema save() {
-    InputSchema schema = Schemas.parse(store.knownSchemas()).of(input);
+    InputSchema schema = Schemas.known(store).of(input);
     Optional<UnaryOperator<InputSchema>> change = change(schema);
     if (change.isEmpty()) {
       return schema;

@@ -91,9 +91,10 @@ public final class BodyFormat {
     private final RowWriter body = new RowWriter();
 
     public BodyProjector(InputSchema schema, int version) {
-      fields = schema.bodyOf(schema.version(version));
-      decoder = new BodyDecoder(schema, schema.version(version));
-      encoder = new BodyEncoder(schema.asOf(version));
+      InputSchema then = schema.asOf(version);
+      fields = schema.bodyOf(then.current());
+      decoder = new BodyDecoder(schema, then.current());
+      encoder = new BodyEncoder(then);
     }
 
     /** Returns it in a buffer that the next call reuses. */
@@ -134,6 +135,12 @@ public final class BodyFormat {
         convert(version, row, out);
       }
       out.writeBytes(row, in.position(), end);
+    }
+
+    /** Returns whether {@link #decode} would take this body. */
+    boolean canRead(byte[] body) {
+      Converter converter = converters[tag.read(body, 0, body.length, in)];
+      return converter == null || converter.copy(body, in, new RowWriter());
     }
 
     private void convert(int version, byte[] row, RowWriter out) {

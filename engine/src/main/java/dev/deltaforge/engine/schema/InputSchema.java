@@ -125,12 +125,24 @@ public record InputSchema(
     return readers.getOrDefault(number(), List.of(limitOf(number())));
   }
 
-  /** Returns the schema as it was while this version was the one for new batches. */
+  /**
+   * Returns the schema as it was while this version was the one for new batches. A retired version
+   * will do, since its fields may be those of a live job.
+   */
   public InputSchema asOf(int version) {
-    Shape.Struct then = version(version);
-    List<Shape.Struct> known = List.copyOf(versions.subList(0, version + 1));
+    if (version >= versions.size()) {
+      throw unknown(version);
+    }
+    SchemaUsage then = usage.endingAt(version, versions.size());
     return new InputSchema(
-        known, keyFields, then, usage, deleteMarker, Map.of(), readers, abandoned);
+        versions,
+        keyFields,
+        versions.get(version),
+        then,
+        deleteMarker,
+        Map.of(),
+        readers,
+        abandoned);
   }
 
   /** Returns whether lines that were parsed in this version have all that is kept now. */
@@ -144,12 +156,33 @@ public record InputSchema(
     return SchemaEvolution.keepsAllOf(version(lasting), version(other));
   }
 
-  /** Returns the last version that has just the fields of the live job, or else the current one. */
+  /**
+   * Returns the last version that has just the fields of the live job, or else the current one. It
+   * is a retired one if the undo of a drop has left that job no other.
+   */
   public int versionOf(Shape.Struct live) {
+    int own = usableVersionOf(live);
+    return own < 0 || versions.get(own).equals(live) || !versions.contains(live)
+        ? own
+        : versions.lastIndexOf(live);
+  }
+
+  private int usableVersionOf(Shape.Struct live) {
     return IntStream.range(0, versions.size())
         .filter(it -> has(it) && versions.get(it).equals(live))
         .max()
         .orElse(number());
+  }
+
+  /** Gives the last deployed job a version for {@link #versionOf}, in which no batch is written. */
+  InputSchema notingDeployed() {
+    if (versions.contains(deployed)) {
+      return this;
+    }
+    List<Shape.Struct> all = Stream.concat(versions.stream(), Stream.of(deployed)).toList();
+    SchemaUsage then = usage.retiring(versions.size());
+    return new InputSchema(
+        all, keyFields, deployed, then, deleteMarker, limits, readers, abandoned);
   }
 
   /** Returns whether a version was given up before new batches got the other one. */
@@ -191,12 +224,16 @@ public record InputSchema(
 
   Shape.Struct version(int version) {
     if (!has(version)) {
-      throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE,
-          "A record has schema version %d, which this process does not know. Try again."
-              .formatted(version));
+      throw unknown(version);
     }
     return versions.get(version);
+  }
+
+  private static DeltaForgeException unknown(int version) {
+    return new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "A record has schema version %d, which this process does not know. Try again."
+            .formatted(version));
   }
 
   /** Returns the schema that a job must be able to read, if it is to read this version. */
@@ -300,7 +337,7 @@ public record InputSchema(
    * Returns the schema under which new batches suit the live job alone, as if no other had come.
    */
   InputSchema abandoningAllBut(Shape.Struct live) {
-    int own = versionOf(live);
+    int own = usableVersionOf(live);
     if (own < 0 || !SchemaEvolution.hasAllFields(current(), live)) {
       return this;
     }
@@ -432,6 +469,16 @@ public record InputSchema(
       long before = hasOpenClaim() ? Math.min(batchesBefore, accepted) : accepted;
       return new SchemaUsage(
           written, Math.max(claimed, version), Math.max(lastUpload, upload), before, retired);
+    }
+
+    /** Makes this version the last of so many that records may have. */
+    SchemaUsage endingAt(int version, int versions) {
+      List<Integer> all =
+          IntStream.range(0, versions)
+              .filter(it -> it > version || (it < version && retired.contains(it)))
+              .boxed()
+              .toList();
+      return new SchemaUsage(written, claimed, lastUpload, batchesBefore, all);
     }
 
     SchemaUsage retiring(int version) {

@@ -106,7 +106,10 @@ public record SchemaChange(Graph job, Past past, SchemaRetirement retirement) {
             && InputFormat.of(schema.deployed(), schema.keyFields())
                 .equals(past.formatOf(input.name()).orElse(null))
             && schema.afterCutover().problemWithDeploying(input).isEmpty();
-    return (hasCutOver ? schema.afterCutover() : schema).alsoFor(input.shape());
+    if (hasCutOver) {
+      return schema.afterCutover().alsoFor(input.shape());
+    }
+    return (past.lastIsLive() ? schema.notingDeployed() : schema).alsoFor(input.shape());
   }
 
   /** Lines with the old marker, which producers go on sending, would be accepted as upserts. */

@@ -118,7 +118,7 @@ public record SchemaRetirement(Store store, boolean isPreview) {
               ? all
               : all.with(input, schema.with(change.apply(schema.usage())));
         };
-    Schemas known = Schemas.parse(store.knownSchemas());
+    Schemas known = Schemas.known(store);
     return (noting.apply(known).equals(known) ? known : Schemas.update(store, noting))
         .changed()
         .get(input);

@@ -5,6 +5,7 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.input.InputScan.KeptOrder;
 import dev.deltaforge.engine.operator.OperatorContext;
@@ -39,6 +40,7 @@ final class OrderedLinesSink implements RowSink {
   private final RowJson plain;
   private final WithValue records;
   private final WithValue deletes;
+  private final WithValue deletesBySnapshot;
   private final RowReader in = new RowReader();
   private final RowWriter key = new RowWriter();
   private final RowWriter line = new RowWriter();
@@ -71,6 +73,7 @@ final class OrderedLinesSink implements RowSink {
     List<Shape.Field> delete = new ArrayList<>(keyShape.fields());
     delete.add(0, new Shape.Field(order.deleteMarker(), Shape.Scalar.BOOLEAN));
     deletes = new WithValue(new Shape.Struct(delete), order.field());
+    deletesBySnapshot = new WithValue(bySnapshot(new Shape.Struct(delete)), order.field());
     reader = new SegmentReader(files);
     stamps = reader.set(order.stamps());
     quarantined = reader.set(order.quarantined());
@@ -173,7 +176,16 @@ final class OrderedLinesSink implements RowSink {
   private void writeDelete() throws IOException {
     OperatorContext.begin(line).writeBoolean(true);
     line.writeBytes(stamps.row(), Partitions.PREFIX, stampKeyEnd);
-    writeWithValue(deletes);
+    if (KeyOrder.isSnapshotDate(stamp())) {
+      line.writeBoolean(true);
+      writeWithValue(deletesBySnapshot);
+    } else {
+      writeWithValue(deletes);
+    }
+  }
+
+  static Shape.Struct bySnapshot(Shape.Struct delete) {
+    return plus(delete, Stamp.BY_SNAPSHOT, Shape.Scalar.BOOLEAN);
   }
 
   private void writeWithValue(WithValue json) throws IOException {

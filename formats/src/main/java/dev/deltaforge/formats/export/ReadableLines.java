@@ -7,6 +7,7 @@ import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.BodyReader;
+import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.input.BasisRecords;
@@ -134,10 +135,13 @@ public final class ReadableLines implements AutoCloseable {
   void writeDelete(byte[] key, Stamp stamp) {
     line.truncate(0).writeBytes(key, Partitions.PREFIX, key.length);
     line.writeBoolean(true);
-    write(
-        OrderedLinesSink.plus(input.keyShape(), input.deleteMarker(), Shape.Scalar.BOOLEAN),
-        input.orderField().orElse(Stamp.ARCHIVE_DATE),
-        stamp);
+    Shape.Struct delete =
+        OrderedLinesSink.plus(input.keyShape(), input.deleteMarker(), Shape.Scalar.BOOLEAN);
+    if (KeyOrder.isSnapshotDate(stamp)) {
+      line.writeBoolean(true);
+      delete = OrderedLinesSink.bySnapshot(delete);
+    }
+    write(delete, input.orderField().orElse(Stamp.ARCHIVE_DATE), stamp);
   }
 
   private void writeLine(byte[] row, Stamp stamp) {

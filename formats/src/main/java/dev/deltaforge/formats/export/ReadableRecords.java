@@ -2,7 +2,6 @@ package dev.deltaforge.formats.export;
 
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.input.InputScan;
@@ -225,12 +224,9 @@ public final class ReadableRecords implements AutoCloseable {
                       QuarantineNote.of(it).reason(),
                       record.isEmpty())));
     } else if (knowsRecords(partition) || !records.rows.tracesOf(key).isEmpty()) {
-      // No line can say that a lesser number is to be refused, so such a delete's producer must.
-      KeyOrder order = new KeyOrder();
-      order.restore(stamp);
-      out.writeDelete(key, order.isInDoubt() ? Stamp.NONE : stamp);
+      out.writeDelete(key, stamp);
       // Beside damaged quarantines, it may only have been quarantined.
-      isLost |= order.isInDoubt() || !quarantined.rows.isSound(partition);
+      isLost |= !quarantined.rows.isSound(partition);
     }
     if (isLost) {
       lost.accept(key);

@@ -243,7 +243,7 @@ record BatchIngestion(
       upload.require(
           new RedactionGuard(keys, guards.removals(), lines.parts(), submission, ifStale));
     }
-    upload.require(guards.orderKinds().guard(input, lines, isSnapshot()));
+    upload.require(guards.orderKinds().guard(input, lines, submission.kind().resetsOrder()));
     if (!isSnapshot()) {
       upload.require(
           guards.losingLines().guard(keys, lines, submission.noise() == Submission.Noise.EXACT));
@@ -314,9 +314,14 @@ record BatchIngestion(
       throw retired(version);
     }
     String content = RepeatedBatch.contentOf(lines, input, submission.kind(), version);
-    if (live.schemaVersion() < version) {
+    if (live.schemaVersion() != version) {
       content =
           ContentNotes.with(content, ContentNotes.LIVE, Integer.toString(live.schemaVersion()));
+    }
+    if (lines.deletes().haveDates()) {
+      content = OrderNote.withHighestDate(content, lines.deletes().highestDate());
+    } else if (!lines.deletes().mayOccur() && input.reading().isPresent()) {
+      content = ContentNotes.with(content, ContentNotes.DELETES, "none");
     }
     return new Batch(
         submission.id(),

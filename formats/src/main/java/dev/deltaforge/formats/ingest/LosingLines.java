@@ -29,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 
 /**
  * Refuses a batch in which a line would lose to its key's order value, if to drop that line could
@@ -57,7 +58,7 @@ final class LosingLines {
   Precondition guard(InputKeys keys, ParsedFile lines, boolean isExact) {
     boolean redacts = isExact && !lines.orderKinds().isEmpty();
     return redacts || lines.orderKinds().contains(Stamp.Kind.NUMBER)
-        ? new Guard(keys, lines.parts(), redacts)
+        ? new Guard(keys, lines.parts(), redacts, lines.deletes().haveDates())
         : Precondition.NONE;
   }
 
@@ -124,6 +125,9 @@ final class LosingLines {
     private final List<Part> parts;
     private final boolean redacts;
 
+    /** Whether its own deletes pass on snapshots' dates, and so may leave its upserts in doubt. */
+    private final boolean hasDates;
+
     /** The least value of an upsert, once an input's date has made that matter. */
     private OptionalLong least = OptionalLong.empty();
 
@@ -132,7 +136,8 @@ final class LosingLines {
 
     private Optional<KeyFilter> ownKeys = Optional.empty();
 
-    Guard(InputKeys keys, List<Part> parts, boolean redacts) {
+    Guard(InputKeys keys, List<Part> parts, boolean redacts, boolean hasDates) {
+      this.hasDates = hasDates;
       this.keys = keys;
       this.parts = parts;
       this.redacts = redacts;
@@ -159,7 +164,12 @@ final class LosingLines {
           ownKeys = Optional.of(KeyFilter.ofKeysIn(keys, parts));
         }
         try (PendingReader reader = new PendingReader(store)) {
-          judgedUpTo = reader.read(this::judge);
+          judgedUpTo = reader.read((head, pending) -> judge(head, pending, any -> true));
+        }
+      } else if (hasDates) {
+        try (PendingReader reader = new PendingReader(store)) {
+          var unused =
+              reader.read((head, pending) -> judge(head, pending, KeyOrder::isSnapshotDate));
         }
       }
     }
@@ -197,13 +207,17 @@ final class LosingLines {
               && ownKeys.filter(it -> it.select(late).isEmpty()).isPresent());
     }
 
-    private long judge(Version head, List<Batch> pending) {
+    /** Replays the keys that have a line with such a stamp. */
+    private long judge(Version head, List<Batch> pending, Predicate<Stamp> matters) {
       Contents before = keys.after(head, pending);
       Map<ByteBuffer, Key> round = new HashMap<>();
       LongAdder bytes = new LongAdder();
       keys.forEachLine(
           parts,
           (line, keyEnd) -> {
+            if (!matters.test(PartLayout.stampOf(line.row(), keyEnd, line.length()))) {
+              return;
+            }
             round.putIfAbsent(
                 InputKeys.copyOf(InputKeys.keyOf(line, PartLayout.HEADER, keyEnd)), new Key());
             bytes.add(BYTES_BESIDE_A_KEY + 3L * keyEnd);

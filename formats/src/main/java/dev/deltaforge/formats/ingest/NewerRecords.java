@@ -108,9 +108,7 @@ final class NewerRecords {
     Schemas schemas = Schemas.in(keys.store());
     Optional<BatchRefusedException> refusal =
         refusalBy(state, pending, schemas, /* comparesFields= */ false);
-    if (refusal.isPresent()
-        && schemas.of(input).number() > 0
-        && schemas.of(input).has(liveVersion)) {
+    if (refusal.isPresent() && schemas.of(input).versions().size() > Math.max(1, liveVersion)) {
       refusal = refusalBy(state, pending, schemas, /* comparesFields= */ true);
     }
     if (refusal.isPresent()) {

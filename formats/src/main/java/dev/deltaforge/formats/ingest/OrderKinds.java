@@ -64,7 +64,7 @@ final class OrderKinds {
   }
 
   /** Returns the condition under which a batch with these lines may join the input. */
-  Precondition guard(Input<?> input, ParsedFile lines, boolean isSnapshot) {
+  Precondition guard(Input<?> input, ParsedFile lines, boolean resetsOrder) {
     Set<Stamp.Kind> kinds = lines.orderKinds();
     if (input.orderField().isEmpty() || kinds.isEmpty()) {
       return Precondition.NONE;
@@ -76,14 +76,14 @@ final class OrderKinds {
       throw refusal(lines, order, "which is not the type that the records declare");
     } else if (kinds.size() > 1) {
       // The input's own values say which of the two kinds is the wrong one.
-      if (!isSnapshot) {
+      if (!resetsOrder) {
         judge(order, input, lines);
       }
       throw refusal(
           lines,
           new Order(order.input, order.field, first.other()),
           "which makes both times and numbers in one batch");
-    } else if (isSnapshot) {
+    } else if (resetsOrder) {
       return Precondition.NONE;
     }
     return new Precondition() {
@@ -212,7 +212,7 @@ final class OrderKinds {
         """
         This batch has %ss %s.%s A time and a number do not compare, so an older line could replace a \
         newer one. None of the batch was accepted.
-        Write all values alike. Only a snapshot can change an input from one kind to the other."""
+        Write all values alike. Only a snapshot with --reset-order can change an input from one kind to the other."""
             .formatted(kind, rest, place == null ? "" : " The first is in " + place + ".");
     return place == null
         ? new BatchRefusedException(ErrorCode.BAD_INPUT, message)

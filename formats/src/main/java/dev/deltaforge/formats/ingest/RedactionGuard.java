@@ -90,6 +90,7 @@ final class RedactionGuard implements Precondition {
     }
     judgedUpTo =
         verdict
+            .filter(it -> !it.isRemoved())
             .or(() -> store.atHead(this::judgeFrom))
             .filter(it -> !it.isRemoved())
             .orElseThrow(this::removed)

@@ -3,14 +3,19 @@ package dev.deltaforge.formats.ingest;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.Segment;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,8 +28,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Remembers which keys have lost their records in recent batches, by a delete, an exact line, a
- * snapshot or a rollback. Noise must not stand for such a record. It holds hashes of keys, and
- * reads each batch once. Thread-safe.
+ * snapshot or a rollback. Noise must not stand for such a record. Once an input's fields have
+ * changed, a quarantine counts too: only a whole line can be compared with one of other fields. It
+ * holds hashes of keys, and reads each batch once. Thread-safe.
  */
 final class Removals {
   private static final Logger LOG = LoggerFactory.getLogger(Removals.class);
@@ -39,6 +45,9 @@ final class Removals {
    * published.
    */
   private final Map<String, Long> ofAll = new ConcurrentHashMap<>();
+
+  /** By input, the last quarantine, until it is published. */
+  private final Map<String, Long> quarantines = new ConcurrentHashMap<>();
 
   private final Cache<String, Boolean> refused =
       Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
@@ -66,8 +75,15 @@ final class Removals {
     }
     try {
       followReceipts(version);
-      if (!ofAll.isEmpty()) {
+      if (!ofAll.isEmpty() || !quarantines.isEmpty()) {
         long published = store.version(version).inputVersion();
+        quarantines.values().removeIf(batch -> batch <= published);
+        quarantines.forEach(
+            (input, batch) -> {
+              if (hasChangedFields(input)) {
+                ofAll.merge(input, batch, Math::max);
+              }
+            });
         ofAll.values().removeIf(batch -> batch <= published);
       }
     } catch (DeltaForgeException e) {
@@ -98,6 +114,8 @@ final class Removals {
         Batch.Kind kind = Batch.Kind.ofContent(share.content());
         if (kind == Batch.Kind.ROLLBACK || kind == Batch.Kind.SNAPSHOT) {
           ofAll.merge(share.input(), batch.number(), Math::max);
+        } else if (kind == Batch.Kind.QUARANTINE) {
+          quarantines.merge(share.input(), batch.number(), Math::max);
         }
       }
     }
@@ -116,11 +134,14 @@ final class Removals {
   Optional<long[]> by(Batch batch, InputKeys keys, long mostLines) {
     LongStream.Builder all = LongStream.builder();
     for (Batch share : Batch.byInput(List.of(batch))) {
-      boolean isOurs = share.input().equals(keys.input());
-      if (share.kind() == Batch.Kind.ROLLBACK || (isOurs && share.snapshot())) {
-        return Optional.empty();
-      } else if (!isOurs) {
+      if (removesNothing(share.input(), share.content(), keys)) {
         continue;
+      } else if (share.kind() == Batch.Kind.ROLLBACK || share.snapshot()) {
+        return Optional.empty();
+      } else if (share.operation() instanceof Operation.Quarantine quarantine) {
+        quarantine.records().stream()
+            .map(it -> ByteBuffer.wrap(HexFormat.of().parseHex(it.key())))
+            .forEach(key -> all.add(InputKeys.hashOf(key)));
       }
       boolean isExact = RedactionGuard.isExact(share.content());
       Function<Part, long[]> known = part -> isExact ? null : deletes.getIfPresent(part.index());
@@ -143,6 +164,23 @@ final class Removals {
       found.get().forEach(hashes -> LongStream.of(hashes).forEach(all));
     }
     return Optional.of(all.build().toArray());
+  }
+
+  /** Returns whether one input's share of a batch shows by its content that it is harmless. */
+  private boolean removesNothing(String input, String content, InputKeys keys) {
+    Batch.Kind kind = Batch.Kind.ofContent(content);
+    if (kind == Batch.Kind.ROLLBACK || !input.equals(keys.input())) {
+      return kind != Batch.Kind.ROLLBACK;
+    }
+    return kind == Batch.Kind.CHANGES
+        ? ContentNotes.in(content, ContentNotes.DELETES).isPresent()
+            && !RedactionGuard.isExact(content)
+        : kind == Batch.Kind.RELEASE || (kind == Batch.Kind.QUARANTINE && !hasChangedFields(input));
+  }
+
+  private boolean hasChangedFields(String input) {
+    InputSchema schema = Schemas.known(store).changed().get(input);
+    return schema != null && (schema.versions().size() > 1 || schema.servesAnOlderJob());
   }
 
   private long[] read(Part part, InputKeys keys, boolean isExact) {
@@ -186,17 +224,25 @@ final class Removals {
     private long lastOfAll;
     private long lastOfAny;
 
+    /** The keys of the batches up to here took too much room, so those are not read again. */
+    private long forgotten;
+
+    /** The last quarantine that was read before the input's fields had changed. */
+    private long ignoredQuarantine;
+
     synchronized Optional<Verdict> after(long inputVersion, InputKeys keys, long[] hashes) {
-      if (inputVersion > upTo) {
+      if (inputVersion > upTo
+          || (forgotten <= inputVersion && inputVersion < from)
+          || (ignoredQuarantine > inputVersion && hasChangedFields(keys.input()))) {
+        ignoredQuarantine = 0;
         lastOfKey.clear();
         from = inputVersion;
         upTo = inputVersion;
+        lastOfAll = 0;
+        lastOfAny = 0;
       }
       for (long accepted = store.knownAccepted(); upTo < accepted; ) {
-        for (Batch batch : store.batches(upTo, Math.min(accepted, upTo + BATCHES_AT_ONCE))) {
-          add(upTo + 1, by(batch, keys, Long.MAX_VALUE).orElse(null), keys.input());
-          upTo++;
-        }
+        readUpTo(Math.min(accepted, upTo + BATCHES_AT_ONCE), keys);
       }
       boolean isRemoved =
           lastOfAll > inputVersion
@@ -207,9 +253,36 @@ final class Removals {
       return Optional.of(new Verdict(upTo, isRemoved)).filter(it -> inputVersion >= from);
     }
 
+    /** Clean-up takes a published batch out of the log, but leaves its receipt. */
+    private void readUpTo(long end, InputKeys keys) {
+      List<Batch> logged = store.batchesStillLogged(upTo, end);
+      long cleaned = end - upTo - logged.size();
+      if (cleaned > 0) {
+        List<Receipt> receipts = store.receiptsBetween(upTo, upTo + cleaned);
+        if (receipts.size() < cleaned) {
+          add(upTo + cleaned, null, keys.input());
+        }
+        for (Receipt receipt : receipts.size() < cleaned ? List.<Receipt>of() : receipts) {
+          if (!receipt.byInput().stream()
+              .allMatch(it -> removesNothing(it.input(), it.content(), keys))) {
+            add(receipt.number(), null, keys.input());
+          }
+        }
+        upTo += cleaned;
+      }
+      for (Batch batch : logged) {
+        if (batch.kind() == Batch.Kind.QUARANTINE && !hasChangedFields(keys.input())) {
+          ignoredQuarantine = upTo + 1;
+        }
+        add(upTo + 1, by(batch, keys, Long.MAX_VALUE).orElse(null), keys.input());
+        upTo++;
+      }
+    }
+
     private void add(long batch, long[] hashes, String input) {
       if (hashes != null && lastOfKey.size() + hashes.length > MOST_KEYS) {
         from = Math.max(from, Math.min(upTo, store.head().inputVersion()));
+        forgotten = from;
         lastOfKey.values().removeIf(it -> it <= from);
       }
       if (hashes == null || lastOfKey.size() + hashes.length > MOST_KEYS) {

@@ -1,7 +1,9 @@
 package dev.deltaforge.formats.parse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.Stamp;
+import dev.deltaforge.engine.input.OrderSweep;
 import dev.deltaforge.errors.LinePlace;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.protocol.Submitted.Warning;
@@ -40,13 +42,39 @@ public record ParsedFile(
     ContentHash offeredStamps,
     @JsonInclude(JsonInclude.Include.NON_NULL) String checksum,
     List<Warning> warnings,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Stamp.Kind, LinePlace> firstOfKinds)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Stamp.Kind, LinePlace> firstOfKinds,
+    Deletes deletes)
     implements Serializable {
 
   public ParsedFile {
     // A file that release 0.3.0 staged has none.
     offeredStamps = Objects.requireNonNullElse(offeredStamps, stamps);
     firstOfKinds = Objects.requireNonNullElse(firstOfKinds, Map.of());
+    deletes = Objects.requireNonNullElse(deletes, Deletes.UNDATED);
+  }
+
+  /**
+   * What is known of the deletes among the lines.
+   *
+   * @param highestDate the highest number that any passes on as a snapshot's date
+   */
+  public record Deletes(boolean mayOccur, long highestDate) implements Serializable {
+    static final Deletes NONE = new Deletes(false, OrderSweep.NO_DATE);
+    static final Deletes UNDATED = new Deletes(true, OrderSweep.NO_DATE);
+
+    static Deletes of(Stamp stamp) {
+      return KeyOrder.isSnapshotDate(stamp) && !stamp.isTime()
+          ? new Deletes(true, stamp.number())
+          : UNDATED;
+    }
+
+    Deletes plus(Deletes other) {
+      return !mayOccur || other.highestDate > highestDate ? other : this;
+    }
+
+    public boolean haveDates() {
+      return highestDate != OrderSweep.NO_DATE;
+    }
   }
 
   /** Returns the same lines, whose parts have moved. */
@@ -62,7 +90,8 @@ public record ParsedFile(
         offeredStamps,
         checksum,
         warnings,
-        firstOfKinds);
+        firstOfKinds,
+        deletes);
   }
 
   public static ParsedFile join(List<ParsedFile> pieces) {
@@ -79,7 +108,8 @@ public record ParsedFile(
         pieces.stream().map(ParsedFile::offeredStamps).reduce(ContentHash.EMPTY, ContentHash::then),
         null,
         Warning.join(pieces.stream().flatMap(piece -> piece.warnings().stream()).toList()),
-        firstOfKinds);
+        firstOfKinds,
+        pieces.stream().map(ParsedFile::deletes).reduce(Deletes.NONE, Deletes::plus));
   }
 
   /**

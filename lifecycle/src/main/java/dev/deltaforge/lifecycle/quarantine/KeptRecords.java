@@ -1,7 +1,8 @@
 package dev.deltaforge.lifecycle.quarantine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.input.InputScan;
@@ -47,17 +48,30 @@ public record KeptRecords(Store store, State state, JobCode job, Input<?> input)
           key.findIn(reader.set(state.segments(SetNames.order(input.name()))))
               .map(row -> Stamp.read(row.row(), key.routed().length, row.length()))
               .filter(it -> it.hasValueOf(field));
-      if (input.shape().names().contains(field)
-          || (value.isEmpty() && input.orderField().isEmpty())) {
+      boolean isDeclared = input.shape().names().contains(field);
+      if (value.isEmpty() && (isDeclared || input.orderField().isEmpty())) {
         return json;
       }
-      String member =
-          ",%s:%s}"
-              .formatted(
-                  new String(Json.WIRE.write(field), UTF_8),
-                  value.map(it -> it.isTime() ? "\"" + it + "\"" : it.toString()).orElse("null"));
-      return (new String(json, 0, json.length - 1, UTF_8) + member).getBytes(UTF_8);
+      // A record from before its job declared the field has a null there.
+      ObjectNode line = (ObjectNode) Json.WIRE.read(json, JsonNode.class);
+      if (line.hasNonNull(field)) {
+        return json;
+      } else if (value.isEmpty()) {
+        line.putNull(field);
+      } else if (value.get().isTime() || isText(field)) {
+        line.put(field, value.get().toString());
+      } else {
+        line.put(field, value.get().number());
+      }
+      return Json.WIRE.write(line);
     }
+  }
+
+  private boolean isText(String field) {
+    return input
+        .shape()
+        .fields()
+        .contains(new Shape.Field(field, new Shape.Maybe(Shape.Scalar.STRING)));
   }
 
   private Optional<byte[]> find(List<String> fields, String set, InputScan scan) {

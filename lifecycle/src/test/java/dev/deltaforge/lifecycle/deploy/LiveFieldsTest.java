@@ -128,15 +128,43 @@ class LiveFieldsTest {
     assertThat(site.keptInput()).containsExactly("{'id':1.50,'v':'a','at':20}");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aQuarantineOutlastsADroppedFieldAfterNoise(boolean isPublished) {
+    String noise = quarantineNoiseAndDrop("en");
+    if (isPublished) {
+      published();
+    }
+
+    site.submit(noise);
+    assertThat(published()).isEmpty();
+  }
+
+  @Test
+  void anotherLineEndsAQuarantineAfterNoiseAndADroppedField() {
+    String noise = quarantineNoiseAndDrop("en");
+
+    site.submit(noise.replace("bb", "cc"));
+    assertThat(published()).hasSize(1);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "the last line was noise, so its bytes cannot be compared in other fields",
+      value = "the dropped field was noise too, so nothing is left of its value",
       withExceptions = AssertionError.class)
-  void aQuarantineOutlastsADroppedFieldAfterNoise() {
+  void aQuarantineOutlastsADroppedFieldThatWasNoise() {
+    String noise = quarantineNoiseAndDrop("de");
+
+    site.submit(noise);
+    assertThat(published()).isEmpty();
+  }
+
+  /** Returns the line that was noise. */
+  private String quarantineNoiseAndDrop(String lang) {
     String calls = ".readAs(Seen.class, it -> new Seen(it.id()))";
     String seen = " record Seen(BigDecimal id) {}";
     String first = LINE.replace("'a'", "'" + "a".repeat(300) + "'");
-    String noise = first.replace("aa", "bb");
+    String noise = first.replace("aa", "bb").replace("en", lang);
     site.ingest.trustFunctions();
     site.deployUnchecked(WIDER + seen, calls);
     site.submit(first);
@@ -145,10 +173,7 @@ class LiveFieldsTest {
     quarantine();
     site.rereading().deployUnchecked(PLAIN + seen, calls);
     site.build(() -> {});
-
-    site.submit(noise);
-
-    assertThat(published()).isEmpty();
+    return noise;
   }
 
   @Test
@@ -217,9 +242,6 @@ class LiveFieldsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the undo of a drop leaves the live job no schema version of its own",
-      withExceptions = AssertionError.class)
   void aQuarantineOutlastsAWaitingUndoOfADrop() {
     undoADrop(WIDER);
 
@@ -229,9 +251,6 @@ class LiveFieldsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the undo of a drop leaves the live job no schema version of its own",
-      withExceptions = AssertionError.class)
   void aQuarantineOutlastsACancelledUndoOfARequiredFieldsDrop() {
     undoADrop(WIDER.replace("Optional<String>", "String"));
     cancel();
@@ -251,9 +270,6 @@ class LiveFieldsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a record that declares its order field is printed with that field, even if empty",
-      withExceptions = AssertionError.class)
   void aQuarantinedRecordIsPrintedWithItsOrderValueOnceAJobDeclaresThat() {
     start(PLAIN);
     quarantine();

@@ -332,7 +332,8 @@ class OrderedInputTest {
     assertThatThrownBy(() -> site.submit(millis)).hasMessageContaining("has numbers");
     assertThat(published()).containsExactly("{'id':1,'v':'new'}");
 
-    site.submit(snapshot(), millis);
+    assertThatThrownBy(() -> site.submit(snapshot(), millis)).hasMessageContaining("--reset-order");
+    site.submit(Submission.fresh().withKind(Submission.Kind.RESET), millis);
     assertThatThrownBy(() -> site.submit(time)).hasMessageContaining("has times");
     site.submit(millis);
     site.run();
@@ -356,7 +357,7 @@ class OrderedInputTest {
     site.deployOrdered(ROW, "at");
     site.submit(AT_A_TIME);
     long withTimes = site.run().version();
-    site.submit(snapshot(), AT_A_NUMBER);
+    site.submit(Submission.fresh().withKind(Submission.Kind.RESET), AT_A_NUMBER);
     site.run();
     site.store.holdOnUploads().place(Duration.ofMinutes(10));
     var late = checkedAndWaiting(AT_A_NUMBER);
@@ -373,7 +374,8 @@ class OrderedInputTest {
     site.submit(AT_A_NUMBER);
     site.submit(AT_A_NUMBER);
     try (Ingest other = Jobs.ingest(site.store, 1)) {
-      other.submit(snapshot(), "body", StreamCompression.UNSTATED, streamOf(AT_A_TIME));
+      Submission reset = Submission.fresh().withKind(Submission.Kind.RESET);
+      other.submit(reset, "body", StreamCompression.UNSTATED, streamOf(AT_A_TIME));
     }
 
     assertThatThrownBy(() -> site.submit(AT_A_NUMBER)).hasMessageContaining("has numbers");

@@ -52,9 +52,6 @@ class RandomNoiseTest {
   /** The newest version that a clean-up was allowed to take. */
   private long expired;
 
-  /** The version that was the newest at the last clean-up. */
-  private long cleanedAt;
-
   private long noise;
   private final Map<String, Fetch> pages = new TreeMap<>();
   private final Map<Long, Map<String, Fetch>> byInputVersion = new HashMap<>();
@@ -165,8 +162,7 @@ class RandomNoiseTest {
     } else {
       publish();
       int keep = random.nextInt(1, 5);
-      cleanedAt = site.store.head().number();
-      expired = Math.max(expired, cleanedAt - keep);
+      expired = Math.max(expired, site.store.head().number() - keep);
       site.store.clean(keep);
     }
   }
@@ -200,10 +196,6 @@ class RandomNoiseTest {
       if (upload.version <= expired) {
         // The batches that would show that nothing was removed may have gone with the version.
         causes.addAll(List.of("expired", "may have removed"));
-      }
-      if (upload.version < cleanedAt) {
-        // The guard refuses once it has lost track of published batches. See SlowNoiseTest.
-        causes.add("may have removed");
       }
       assertThat(causes).as(e.getMessage()).anyMatch(e.getMessage()::contains);
     }

@@ -4,8 +4,8 @@ import static dev.deltaforge.lifecycle.deploy.NoisyStore.changes;
 import static dev.deltaforge.lifecycle.deploy.NoisyStore.html;
 import static dev.deltaforge.lifecycle.deploy.NoisyStore.line;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.protocol.Submission;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Noise is staged, and another key is published before it is accepted. Nothing is removed. */
 class SlowNoiseTest {
@@ -25,22 +24,30 @@ class SlowNoiseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a published batch whose files clean-up has taken counts as removing every record",
-      withExceptions = SendAgainException.class)
   void isAcceptedAfterACleanUpThatKeepsItsVersion() throws IOException {
     assertAcceptedAfter(site -> site.store.clean(10));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "noise against a newer version makes the guard forget that nothing was removed",
-      withExceptions = SendAgainException.class)
   void isAcceptedAfterAnEditAndNewerNoise() throws IOException {
     assertAcceptedAfter(
         site -> {
           edit(site);
           assertThat(site.send(line("two", html("b", "2"))).noise()).isOne();
+        });
+  }
+
+  @Test
+  void isAcceptedAfterAnEditWhoseLogEntryIsCleanedUp() throws IOException {
+    assertAcceptedAfter(
+        site -> {
+          edit(site);
+          for (int i = 0; i < 70; i++) {
+            site.send(line("three", html("c" + i, "1")));
+          }
+          site.published();
+          site.store.clean(10);
+          assertThatThrownBy(() -> site.store.batches(2, 4)).hasMessageContaining("cleaned up");
         });
   }
 

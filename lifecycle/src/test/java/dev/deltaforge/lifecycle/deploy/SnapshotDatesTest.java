@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot of an ordered input dates its deletes. */
 class SnapshotDatesTest {
@@ -126,9 +125,6 @@ class SnapshotDatesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an export writes a snapshot's date as an ordinary delete",
-      withExceptions = AssertionError.class)
   void aDoubtOutlastsAnExport(@TempDir Path other) {
     start("{'id':1,'at':50}", "{'id':2,'at':5}");
     dump("{'id':1,'at':50}");

@@ -488,6 +488,16 @@ public final class Store implements AutoCloseable {
     return logs.batches().between(after, upTo);
   }
 
+  /** As {@link #batches}, without the first so many, which have been cleaned up. */
+  public List<Batch> batchesStillLogged(long after, long upTo) {
+    return logs.batches().stillLogged(after, upTo);
+  }
+
+  /** Returns the receipt of each batch after one input version, up to another that is known. */
+  public List<Receipt> receiptsBetween(long after, long upTo) {
+    return List.copyOf(new BatchHistory(this, logs).receipts(after, upTo).values());
+  }
+
   /** Returns what the store needs now. */
   public RequiredFiles requiredFiles() {
     return atHead(head -> new RequiredFiles(this, logs, head));

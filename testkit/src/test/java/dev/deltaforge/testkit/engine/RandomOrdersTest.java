@@ -170,7 +170,8 @@ class RandomOrdersTest {
         if (records.containsKey(id) && !quarantined.contains(id)) {
           lines.add("{'id':" + id + ",'text':'" + records.get(id).text + "'" + end);
         } else if (!records.containsKey(id) && values.containsKey(id)) {
-          lines.add("{'deleted':true,'id':" + id + end);
+          String mark = lacked.contains(id) ? ",'_deltaforge_snapshot':true" : "";
+          lines.add("{'deleted':true,'id':" + id + mark + end);
         }
       }
       return lines;
