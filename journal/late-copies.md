@@ -18,7 +18,7 @@ A source's position would not do as the condition, since a busy source leaves it
 A takeover's refusal is kept under its paths and its call. The first build also saved the files that the refused late copy found, and so refused the operator's corrected call. `LateCopiesTest` caught that.
 A takeover without `call` that comes before its file is thus refused for good, which 0.3.0 let pass on a repeat. Exempting it was tried and undone: the repeat and a late copy have the same bytes, and in that test the copy replaced a newer batch.
 
-Cancelling a run names nothing. A late copy may stop a later run, which costs time and changes no store.
+Cancelling a run [names the last one that had begun](bugs/a-late-cancel-stops-a-later-run.md).
 
 ## Late commits of sources
 

@@ -32,17 +32,10 @@ Suspected losses and wrong answers come first.
 - Read: `Gaps` may ask a new, uncompacted Kafka leader about an old leader's gap, and miss a tombstone.
 - Read: any `skip` resets the check of Debezium's columns, which hides an `ALTER` beside it. A return to an earlier layout of columns passes unchecked.
 - Read: the Debezium source's unsalted hashes of rows may outlast an erasure.
-- Read: a costly function that swallows an `OutOfMemoryError` may save its fallback for good.
 - Read: a lake file that is overwritten by an equally large one, before the source has read its drop, has the wrong keys deleted.
-- Read: a host in punycode that redirects to its own spelling with `ß` counts as moved, and loses its page.
 - Read: a SQL job of 0.4.0 with a narrowed `DECIMAL` is not stopped, since only views are compared.
-- Read: a library that loads a job's class by a computed name, and only during uploads, escapes the check for `--reread`.
 - Read: after a catalog's stale answer, the Iceberg sink may delete a committed step's files. An outside commit just after a step's decision costs that table its tag.
-- Read: a takeover that lacks no batch may serve an older version than the old store's readers have seen. A rehearsal that follows step 3 of restoring under the launcher fences the old store for good.
-- Read: a snapshot that switches order values from times to numbers needs no `--reset-order`.
 - Read: after a salvage, a Kafka source may take its messages again over later batches, as a folder source does.
-- Read: a clock that goes back by less than the time since the last version, or is put right in several steps, can expire versions or end pins early.
-- Read: only a pause of 2 s keeps a deposed leader that hands a run to Spark from ending its successor's application.
 - Read: an approved hold with a poison record waits behind a later hold. After ten deployments, a dropped input cannot be exported.
 - Read: refusals and pending bytes have no budget, and the list of an old table's segments grows with the kept versions.
 - Read: a snapshot of more keys than a sixteenth of the heap holds can starve beside refetches.
@@ -93,6 +86,9 @@ YARN and a real Spark installation under faults; an upgrade on YARN; a rolling u
 
 ## Tried, and left as they are
 
+- By reading only: a local disk's clock that goes back by less than the time since the last version, or is put right in steps, dates versions and pins too early. The store then has the same bytes and times as one whose machine worked at that earlier time and was then off,
+  where they must expire. A reader gets `EXPIRED`, and no wrong row. Only the machine's boot id and uptime in each entry could tell the two apart.
+- To start the launcher's cluster on a restored store is the takeover, so it fences the old one. A rehearsal stops before that step.
 - A storage whose clock is ahead, such as a NameNode's, stretches a pin by as much: with a lead of 30 days, a pin of 30 minutes still held after an hour. The holder cannot tell that from its own clock being slow.
   To judge pins by the storage's clock alone would end them early when that clock jumps ahead, so we keep versions too long instead.
 - By reading only: a copy that `distcp -update` writes over its original uses version numbers again if another machine or user publishes next. Those versions have other ids, so `changes` refuses a follower of the earlier history.

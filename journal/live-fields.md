@@ -29,7 +29,6 @@ So a field that producers send between a failure and the next deployment is not 
 
 ## What is left
 
-- A job that undoes a drop before the next batch leaves the live job [no version of its own](bugs/a-preview-that-undoes-a-drop-ends-quarantines.md).
 - A waiting job's checks and types can refuse a line until it is cancelled.
-- If a quarantined key's last line was noise and a field is then dropped, a repeat of that line ends the quarantine. Its bytes are gone, so they cannot be compared.
+- A quarantine ends early if a field is dropped [that differed in its last line of noise](bugs/a-drop-after-noise-ends-a-quarantine.md).
 - A JSON line that repeats an archived page, with a member that only a waiting job declares, drops that page's validators. Its next revisit is listed for a new fetch.

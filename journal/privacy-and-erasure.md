@@ -41,4 +41,15 @@ Trials then found erased records in holds, in failed deployments, in quarantines
 
 `RandomErasureTest` plants a secret by each route, checks that its search finds it, and erases.
 
-**Open.** An expired version's entry stays until its epoch of 32 ends. That log has no entry that changes nothing, so it cannot be filled. The random test found a deleted key there, at which the sample of the determinism check had stood. The sample now keeps only as much of a key as tells it from the one before, and a step's report names its dearest key only from 10,000 rows on. Hot keys remain. A report would have to come with nearly every run, since nobody knows whether a group's key is of a deleted record. The way out is to keep these keys in a Z-set. `RandomErasureTest.theVersionLogNamesNoHotKey` is expected to fail.
+## Keys in the version log
+
+An expired version's entry stays until its epoch of 32 ends. It quotes hot keys, and the start of the key at which the sample of the determinism check stands. The options were compared on paper.
+
+| option | verdict |
+| --- | --- |
+| Keep these keys in a file of the version | One more file to sync on the way to nearly every version |
+| Encrypt them with a key that an erasure replaces | Routing needs the hot keys, so that key would be one more thing whose loss stops the runs |
+| Jump to the next epoch | A jump skips numbers, and not slots |
+| **Fill the epoch with versions that change nothing** | Chosen (`QuotedKeys`). Ordinary runs pay nothing |
+
+Such versions would push others out of those that are kept, and a full run is also a repair. So they come only if the run's base is the only kept version, as it is in the erasing steps, and if the epoch quotes a key that is gone. If older entries have expired but more is kept, the run says `NOT erased`.

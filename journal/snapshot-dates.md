@@ -19,4 +19,4 @@
 
 **Cost.** With times, each snapshot rewrites the rows of all remembered deletes. With numbers, a batch looks up its keys if it has a value below any snapshot's newest. That is rare with one counter, and usual with one for each key. Other batches read nothing more.
 
-**What is left.** An export writes a snapshot's date as an ordinary delete. In a store that is loaded from it, a lesser number is dropped, and not refused.
+**Exports** [mark such a date](bugs/an-export-forgets-that-a-date-is-a-snapshots.md).

@@ -6,8 +6,8 @@
 
 **Cause.** The task ran again alone, and that outcome stood. So `Handover` never saw the error.
 
-**Fix.** On a resident worker such an attempt fails with the error, and Spark takes the run. An error that strikes another thread is still unseen, if the job drops it.
+**Fix.** On a resident worker such an attempt fails with the error, and Spark takes the run.
 
-**Test.** `WorkerWorkflowTest.aLackOfMemoryThatTheJobHasCaughtFailsTheTask`. What is left: `qa/defects/memory/a-lack-of-memory-in-a-future-quarantines-a-sound-record.py`.
+**Test.** `WorkerWorkflowTest.aLackOfMemoryThatTheJobHasCaughtFailsTheTask`.
 
 **Cost.** A tick with such a record waits for Spark, also if Spark's heap is too small for it as well.

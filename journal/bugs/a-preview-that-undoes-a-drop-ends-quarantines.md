@@ -6,6 +6,6 @@
 
 **Cause.** To allow the undo, the version with just the live job's fields is retired, or never made. The preview's then stands in for it.
 
-**Fix.** A cancellation makes that version, if the field is optional. **Two cases are open:** while the job waits, and if the field is required. A version without a required field would shut out a job that goes live just as it is cancelled. A retired version could serve the comparison, but the readers of repeats and archives cannot look one up. With a required field, lines without it stay refused too. To deploy the live job again ends that.
+**Fix.** A deployment gives the live job a version of its own, which is retired from the start. No batch is written in it, so it binds no job, but a batch can name it for comparisons. A cancellation makes a usable version too, if the field is optional. If it is required, that would shut out a job that goes live just as it is cancelled. So lines without the field stay refused until the live job is deployed again.
 
-**Test.** `LiveFieldsTest.aQuarantineOutlastsACancelledUndoOfADrop`. The two after it are expected to fail.
+**Test.** `LiveFieldsTest.aQuarantineOutlastsACancelledUndoOfADrop`. And the two after it.

@@ -8,6 +8,6 @@
 
 **Fix.** The line has its key's value, as an export's does.
 
-**Still open.** Once a job declares the order field, even in a preview, an earlier record is printed with a null there. An export adds a delete for that, but this is one line. A second test is expected to fail.
+It also takes the place of the null that an earlier record has, once a job declares the order field.
 
-**Test.** `LiveFieldsTest.aQuarantinedRecordIsPrintedWithItsOrderValue`.
+**Test.** `LiveFieldsTest.aQuarantinedRecordIsPrintedWithItsOrderValue`, and the one that ends in `OnceAJobDeclaresThat`.

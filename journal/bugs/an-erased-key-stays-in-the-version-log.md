@@ -6,6 +6,6 @@
 
 **Cause.** An entry has the key at which the sample of the determinism check stands, and each step's dearest key. It goes only with its epoch of 32.
 
-**Fix.** The sample keeps the shortest start of that key which tells it from the one before. A dearest key is named only if `explain` would show it. Hot keys [still stay](../privacy-and-erasure.md#outside-the-versions).
+**Fix.** The sample keeps the shortest start of that key which tells it from the one before. A dearest key is named only if `explain` would show it. If the epoch still quotes a key that is gone, the erasing run [fills it with versions](../privacy-and-erasure.md#keys-in-the-version-log) that change nothing.
 
-**Test.** `RandomErasureTest.theVersionLogNamesNoOrdinaryKey` in `cli`.
+**Test.** `RandomErasureTest.theVersionLogNamesNoOrdinaryKey` and `theVersionLogNamesNoHotKey`, in `cli`.

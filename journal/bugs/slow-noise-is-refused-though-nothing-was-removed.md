@@ -4,8 +4,10 @@
 
 **How it showed.** A slow upload with noise got 503, since a record "may have been removed". None had been. Nothing is lost, as our clients send the batch again with whole lines.
 
-**Cause.** `Removals` takes a published batch whose files clean-up has taken for one that removes every record. By reading, that came with a fix after 0.4.0. It also forgets what it knows when noise against a newer version comes. Expired log entries may be a third cause, which no test shows.
+**Cause.** `Removals` took a published batch whose files or log entry clean-up had taken for one that removes every record. It also forgot what it knew when noise against a newer version came.
 
-**Fix.** None yet. Until there is one, `RandomNoiseTest` allows this refusal after a later version's clean-up (`cleanedAt`).
+**Fix.** A batch without deletes says so in its content, which its receipt keeps for ever. `Removals` reads again what it has passed over. A record that the newest version still has counts as not removed, whatever is unknown. `RandomNoiseTest` no longer allows the refusal.
 
-**Test.** Two tests of `SlowNoiseTest`, which are expected to fail.
+**Test.** `SlowNoiseTest`.
+
+**Cost.** If a batch with deletes is cleaned up before this process has read it, and a key of the slow upload was edited too, nothing shows that the key was not deleted. That is still refused.

@@ -10,4 +10,4 @@
 
 **Test.** `SettingsTest.underEncryptionNoExecutorHoldsAWorker`.
 
-**Cost.** Small runs are Spark jobs there. Caches and temporary files stay plain, also under `spark.io.encryption.enabled`.
+**Cost.** Small runs are Spark jobs there.
