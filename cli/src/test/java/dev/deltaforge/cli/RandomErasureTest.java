@@ -143,8 +143,23 @@ class RandomErasureTest {
     eraseGroupOf(10_000);
   }
 
-  /** The secret is the group's key, and ends those of its records. */
+  @Test
+  void aFullRunPushesOutNoKeptVersionForAHotKey() throws IOException {
+    deleteGroupOf(10_000);
+    json("clean", store, "--keep=2", "--keep-for=0");
+    long before = json("status", store).get("version").asLong();
+
+    assertThat(reasonOfFullRun()).contains(NOT_ERASED, "the version log");
+    assertThat(json("status", store).get("version").asLong()).isEqualTo(before + 1);
+  }
+
   private void eraseGroupOf(int records) throws IOException {
+    deleteGroupOf(records);
+    assertErased();
+  }
+
+  /** The secret is the group's key, and ends those of its records. */
+  private void deleteGroupOf(int records) throws IOException {
     String secret = secret(Route.DELETED);
     json(
         "submit",
@@ -157,8 +172,6 @@ class RandomErasureTest {
     json("run", store, "--mode=incremental");
     json("submit", store, "--input=notes", lasting(), "--snapshot", "--confirm");
     json("run", store);
-
-    assertErased();
   }
 
   private void plant(Route route) throws IOException {

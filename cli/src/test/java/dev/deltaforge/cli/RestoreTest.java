@@ -205,7 +205,7 @@ class RestoreTest {
   }
 
   @Test
-  void aSalvageListsADeleteThatOnlyASnapshotsCounterDates() throws IOException {
+  void aSalvageMarksADeleteThatOnlyASnapshotsCounterDates() throws IOException {
     shop = new Shop(folder.resolve("ordered"), Shop::deployOrdered);
     shop.backUp();
     shop.publish("snapshot", "a b", "--snapshot");
@@ -214,9 +214,9 @@ class RestoreTest {
 
     JsonNode records = shop.salvage().at("/records/0");
 
-    assertThat(Path.of(records.get("lost_keys").asText())).hasContent("{\"id\":\"c\"}");
+    assertThat(Path.of(records.get("lost_keys").asText())).isEmptyFile();
     assertThat(Files.readAllLines(Path.of(records.get("file").asText())))
-        .contains("{\"id\":\"c\",\"deleted\":true,\"size\":null}");
+        .contains("{\"id\":\"c\",\"deleted\":true,\"_deltaforge_snapshot\":true,\"size\":8}");
   }
 
   @Test

@@ -54,7 +54,8 @@ public final class SampleRotation {
   private final List<Range> waiting;
   private final List<Slice> slices = new ArrayList<>();
 
-  static List<Range> queueIn(State state) {
+  /** Returns the ranges that are yet to be checked. */
+  public static List<Range> queueIn(State state) {
     return SAVED.readFrom(state).map(Saved::queue).orElse(List.of());
   }
 

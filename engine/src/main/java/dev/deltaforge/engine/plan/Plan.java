@@ -10,7 +10,9 @@ import dev.deltaforge.engine.operator.Coordinator;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Operator.Role;
 import dev.deltaforge.engine.operator.input.InputCoordinator;
+import dev.deltaforge.engine.operator.skew.SkewedKeys;
 import dev.deltaforge.engine.shuffle.Channel;
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Cursor;
 import java.util.Comparator;
 import java.util.List;
@@ -69,6 +71,11 @@ public record Plan(List<PlanNode> planNodes, List<PlannedStep> steps) {
   /** Throws if the graph can have no plan. */
   public static void check(Graph graph) {
     build(graph);
+  }
+
+  /** Returns the hot keys that a state lists, whichever job has saved it. */
+  public static List<String> hotKeysIn(State state) {
+    return SkewedKeys.textsIn(state);
   }
 
   private static Plan build(Graph graph) {

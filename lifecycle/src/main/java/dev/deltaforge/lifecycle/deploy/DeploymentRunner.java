@@ -175,8 +175,8 @@ public final class DeploymentRunner {
     }
     Optional<Build> beside = deployments.toBuild();
     if (beside.isPresent() && !deployments.isLiveJobAway()) {
-      RunReport before = publishPending(progress);
-      return build(beside.get(), mode, false, held -> false, progress).map(before::followedBy);
+      publishPending(progress);
+      return build(beside.get(), mode, false, held -> false, progress);
     }
     return beside
         .or(() -> deployments.toBuildAlone().filter(it -> deployments.liveJob().isPresent()))
@@ -184,10 +184,10 @@ public final class DeploymentRunner {
   }
 
   /** So the cutover has no batch, and the build has shown that the new job takes their records. */
-  private RunReport publishPending(Progress progress) {
+  private void publishPending(Progress progress) {
     try {
       if (store.accepted() > store.head().inputVersion()) {
-        return engine.run(publisher(), Mode.AUTO, progress);
+        engine.run(publisher(), Mode.AUTO, progress);
       }
     } catch (DeltaForgeException e) {
       if (isCancellation(e)) {
@@ -195,7 +195,6 @@ public final class DeploymentRunner {
       }
       LOG.warn("The old job leaves the pending batches to the new one. {}", e.getMessage());
     }
-    return Engine.idleAt(store.head());
   }
 
   /**

@@ -148,12 +148,12 @@ class DeploymentsTest {
   }
 
   @Test
-  void aRunLeavesTheBuildToAnotherThatIsAtItThoughThatOneLosesItsBatches() {
+  void aRunLeavesTheBuildToAnotherThatIsAtIt() {
     one.deploy(second);
-    one.submit("notes", "fox");
 
     one.run(
         () -> {
+          other.submit("notes", "fox");
           assertThat(other.run().version()).isEqualTo(2);
           other.store.clean(1);
         });

@@ -117,7 +117,6 @@ class QuarantineBesideABuildTest {
       var command = new DeploymentRunner(store, engine, runner, runner, store::hasLivingBranch);
       Jobs.deploy(store, "Mine", jars, Map.of("inputs", "old"));
       submit(store, "old", "a");
-      command.runOnce(Mode.AUTO, Progress.IGNORED);
       JobCode next = Jobs.deploy(store, "Mine", jars, Map.of("inputs", "old new"));
       submit(store, "old", Files.createDirectories(folder.resolve("poison/go")).getParent());
       var outage = new DeltaForgeException(ErrorCode.UNAVAILABLE, "The cluster is away.");

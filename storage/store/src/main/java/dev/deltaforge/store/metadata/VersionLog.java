@@ -2,6 +2,7 @@ package dev.deltaforge.store.metadata;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.log.CommitLog;
@@ -278,13 +279,19 @@ public final class VersionLog {
   /** What an entry itself holds: its version, and the part of its state that is in no manifest. */
   public record Inline(Version version, State state) {}
 
-  /** Returns the entries before a version's that clean-up drops only with it, oldest first. */
+  /**
+   * Returns the readable entries before a version's that clean-up drops only with it, oldest first.
+   */
   public List<Inline> entriesBeside(long number) {
     long slot = slotOf(number);
     return LongStream.range(log.firstSpared(slot), slot)
-        .mapToObj(it -> log.read(it, e -> new Inline(versionIn(e), StateCodec.decode(e.body()))))
-        .flatMap(Optional::stream)
+        .mapToObj(it -> Damage.unlessDamaged(() -> log.read(it, VersionLog::inlineIn)))
+        .flatMap(it -> it.flatMap(entry -> entry).stream())
         .toList();
+  }
+
+  private static Inline inlineIn(EntryFile entry) {
+    return new Inline(versionIn(entry), StateCodec.decode(entry.body()));
   }
 
   /** Returns whether clean-up drops the entries of two versions only together. */

@@ -1,8 +1,9 @@
-package dev.deltaforge.engine.input;
+package dev.deltaforge.engine.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.deltaforge.engine.operator.skew.SkewedKeys;
+import dev.deltaforge.engine.input.SampleRotation;
+import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -116,7 +117,7 @@ public record QuotedKeys(Store store) {
 
   private static Set<String> hotKeysIn(JsonNode report, State state) {
     Set<String> keys = new HashSet<>(report.findValuesAsText("dearest_key"));
-    keys.addAll(SkewedKeys.textsIn(state));
+    keys.addAll(Plan.hotKeysIn(state));
     keys.remove("");
     return keys;
   }
