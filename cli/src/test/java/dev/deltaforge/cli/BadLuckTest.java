@@ -39,7 +39,7 @@ class BadLuckTest {
     assertThat(report.get("mode").asText()).isEqualTo("full");
     assertThat(report.get("reason").asText()).contains("job changed", "tally.jar");
     assertThat(book.published()).isEqualTo(Map.of("new-red", 1L, "new-fox", 1L));
-    assertThat(run("changes", book.store, "words", "--from", 1, "--to", 2).lines()).hasSize(5);
+    assertThat(run("changes", book.store, "words", "--from", 1, "--to", 3).lines()).hasSize(5);
     assertThat(book.publish(book.batch("c", "x")).get("mode").asText()).isEqualTo("incremental");
   }
 
