@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Draft.DraftFolders;
@@ -141,7 +142,10 @@ public final class Branch implements AutoCloseable {
         .removeIf(
             lease ->
                 leastEndOfFreshLease(now).isBefore(lease.end())
-                    || versions.version(lease.version()).orElse(head).job().equals(head.job()));
+                    || Damage.unlessDamaged(() -> versions.version(lease.version()).orElse(null))
+                        .orElse(head)
+                        .job()
+                        .equals(head.job()));
     return List.copyOf(leases.keySet());
   }
 
