@@ -342,6 +342,7 @@ public final class Engine {
     NextVersion next = claimAfter(head, mayHaveSlices ? store.resumeDraft(head) : Optional.empty());
     try (next;
         var unused = new WarmUpRuns(run, head, batches).startIfWorthwhile()) {
+      next.expectCommit();
       // A run gives way only once, or overlapping processes could end each other's runs for ever.
       if (head.number() != lostAfter && (!hasPublished || isLarge(batches, choice))) {
         next.allowAbandoning();

@@ -130,6 +130,10 @@ public final class NextVersion implements AutoCloseable {
     draft.giveUp();
   }
 
+  void expectCommit() {
+    draft.expectCommit();
+  }
+
   void allowAbandoning() {
     draft.allowAbandoning();
   }

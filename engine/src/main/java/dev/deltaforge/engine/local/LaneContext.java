@@ -1,9 +1,11 @@
 package dev.deltaforge.engine.local;
 
+import dev.deltaforge.engine.task.EarlyFiles;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.io.FileIO;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** The part of an attempt's context that comes from its host. */
 public abstract class LaneContext implements TaskContext {
@@ -16,6 +18,11 @@ public abstract class LaneContext implements TaskContext {
   @Override
   public final FileIO files() {
     return lane.files();
+  }
+
+  @Override
+  public final Optional<EarlyFiles> earlyFiles() {
+    return Optional.of(lane.earlyFiles());
   }
 
   @Override

@@ -100,6 +100,8 @@ final class LocalWorkflow implements Workflow {
 
   @Override
   public void close() {
+    lane.earlyFiles().close();
+    lane.earlyFiles().awaitQuiet();
     blocksByStage.values().forEach(blocks -> blocks.spool().close());
     blocksByStage.clear();
   }

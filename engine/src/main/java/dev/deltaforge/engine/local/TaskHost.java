@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.local;
 
+import dev.deltaforge.engine.task.EarlyFiles;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.io.FileIO;
@@ -30,10 +31,11 @@ public final class TaskHost implements AutoCloseable {
   private final TaskThreads background;
   private volatile Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
 
-  /** What the tasks of one workflow draw on. */
+  /** What the tasks of one workflow draw on. The workflow closes the early files. */
   public record Lane(
       TaskThreads threads,
       FileIO files,
+      EarlyFiles earlyFiles,
       BlockCache lookupCache,
       long taskMemory,
       AtomicLong blockMemory,
@@ -107,9 +109,11 @@ public final class TaskHost implements AutoCloseable {
    * work, every task gets half the usual memory.
    */
   public Lane lane(String job, boolean isCached, boolean isBackground) {
+    FileIO files = isCached ? cached : originals;
     return new Lane(
         (isBackground ? background : foreground).readyFor(job),
-        isCached ? cached : originals,
+        files,
+        new EarlyFiles(files),
         lookupCache,
         isBackground || background.isBusy() ? taskMemory / 2 : taskMemory,
         blockMemory,

@@ -45,6 +45,8 @@ final class Audit {
       throw refusal(
           "the last stage was sent deferred writes of %s, but saved %s"
               .formatted(additions.deferred(), additions.copied()));
+    } else if (!additions.unsaved().isEmpty()) {
+      throw refusal("the last stage did not see to " + additions.unsaved());
     }
   }
 

@@ -24,6 +24,16 @@ record EngineFiles(FileIO files, ClassLoader loader, StoreClock reading, StoreCl
         files, Thread.currentThread().getContextClassLoader(), new StoreClock(), new StoreClock());
   }
 
+  /** Returns other files, on the same loader and clocks. */
+  EngineFiles over(FileIO other) {
+    return new EngineFiles(other, loader, reading, writing);
+  }
+
+  /** Makes another call that writes, or waits for a write. */
+  void write(Runnable call) {
+    run(loader, writing, call);
+  }
+
   @Override
   public NewFile create(String path) {
     return call(loader, writing, () -> new Writer(files.create(path), loader, writing));

@@ -16,6 +16,8 @@ import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.protocol.RunReport.StageReport;
 import dev.deltaforge.protocol.RunReport.StepReport;
+import dev.deltaforge.store.blob.BlobFile;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Segment;
@@ -25,6 +27,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -142,6 +147,9 @@ final class ResultAccumulator {
   State applyTo(State start, Coordinators coordinators) {
     StateEdit edit = new StateEdit(start).addAll(additions.durable());
     coordinators.applyTo(edit);
+    if (!additions.moved.isEmpty()) {
+      edit.changeBlobs(additions::withMovedFiles);
+    }
     return edit.finish();
   }
 
@@ -152,6 +160,7 @@ final class ResultAccumulator {
 
   long filesWritten() {
     return Stream.concat(written().stream().map(Segment::file), otherBytes().map(Map.Entry::getKey))
+        .map(file -> additions.moved.getOrDefault(file, file))
         .distinct()
         .count();
   }
@@ -207,17 +216,56 @@ final class ResultAccumulator {
     private final List<Addition> copies = new ArrayList<>();
     private final BitSet deferringShards = new BitSet();
 
+    /** The deferred files of kept input that no task has yet found durable, with their segments. */
+    private final Map<String, List<Addition>> unsaved = new HashMap<>();
+
+    /** The copies that stand in for such files. */
+    private final Map<String, String> moved = new HashMap<>();
+
     void enter(TaskResult result) {
+      for (String file : result.deferred()) {
+        if (!Folders.isDerived(file)) {
+          unsaved.put(file, new ArrayList<>());
+          deferringShards.set(result.shard());
+        }
+      }
       for (Addition written : TaskResult.writtenBy(result.steps())) {
-        if (result.deferred().contains(written.segment().file())) {
+        String file = written.segment().file();
+        if (unsaved.containsKey(file)) {
+          unsaved.get(file).add(written);
+        } else if (result.deferred().contains(file)) {
           deferred.add(written);
           deferringShards.set(result.shard());
         } else {
           durable.add(written);
         }
       }
+      result.inputFiles().forEach(this::enterSaved);
       copies.addAll(result.copies());
       durable.addAll(result.copies());
+    }
+
+    private void enterSaved(String file, String saved) {
+      for (Addition it : Objects.requireNonNullElse(unsaved.remove(file), List.<Addition>of())) {
+        durable.add(new Addition(it.set(), it.segment().inFile(saved)));
+      }
+      if (!saved.equals(file)) {
+        moved.put(file, saved);
+      }
+    }
+
+    private Map<String, List<BlobFile>> withMovedFiles(Map<String, List<BlobFile>> blobs) {
+      Map<String, List<BlobFile>> all = new TreeMap<>(blobs);
+      all.replaceAll(
+          (set, files) ->
+              files.stream()
+                  .map(it -> it.inFile(moved.getOrDefault(it.file(), it.file())))
+                  .toList());
+      return all;
+    }
+
+    Set<String> unsaved() {
+      return unsaved.keySet();
     }
 
     /** Returns those that are in the store. */

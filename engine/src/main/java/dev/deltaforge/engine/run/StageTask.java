@@ -4,6 +4,7 @@ import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.job.Dependencies;
 import dev.deltaforge.engine.job.JobLoader;
+import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.OperatorContext.FreshCopy;
 import dev.deltaforge.engine.operator.OperatorStats;
@@ -27,12 +28,12 @@ import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.RequestMeter;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentReader;
-import dev.deltaforge.zset.io.FileIO;
 import java.io.Serializable;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -106,12 +107,11 @@ record StageTask(
     EngineFiles store = EngineFiles.of(context.files());
     Thresholds.Spills spills = shardInput.thresholds().spills();
     long segmentBytes = shardInput.thresholds().compaction().segmentBytes();
-    DeferredWrites deferredWrites = new DeferredWrites(context, store, spills.deferredWriteBytes());
-    FileIO target = defersWrites ? deferredWrites.bufferingFiles() : store;
+    DeferredWrites deferredWrites = new DeferredWrites(context, store, this);
     long memory = context.memoryBytes();
     try (var unused = ContextLoader.set(graph.loader());
         SegmentReader reader = new SegmentReader(store, cacheOf(context)).asPartOfARun();
-        TaskFiles files = new TaskFiles(target, destination, shard(), segmentBytes);
+        TaskFiles files = deferredWrites.newFiles(destination, shard(), segmentBytes);
         Spool spool = new Spool(context.scratch(), new AtomicLong(memory / 8))) {
       if (hasExternalEffects() && context.isRetry()) {
         // If clean-up has taken the run's folder, each retry would pay for the calls again.
@@ -147,12 +147,17 @@ record StageTask(
           runSteps(plan, shuffleReader, shuffleWriter, meter, newContext);
       Map<Integer, ChannelOutput> sent = shuffleWriter.finish();
       files.finish();
-      if (sent.values().stream().allMatch(rows -> rows.shards().isEmpty())) {
+      Map<String, String> inputFiles = deferredWrites.awaitInputFiles();
+      boolean sendsRows = sent.values().stream().anyMatch(rows -> !rows.shards().isEmpty());
+      if (!sendsRows) {
         // The run may end here, and should not need another stage only to save a file.
         deferredWrites.saveBuffered();
       }
       Set<String> deferred =
           deferredWrites.send(plan.savingStage(), shard(), TaskResult.writtenBy(steps));
+      if (sendsRows && !destination.isDryRun()) {
+        deferredWrites.openAhead(filesToCome(plan, files, deferred, context));
+      }
       long wall = System.nanoTime() - wallStart;
       long cpu = cpuNanos() - cpuStart;
       return new TaskResult(
@@ -163,6 +168,7 @@ record StageTask(
           shuffleWriter.survivingShare(),
           deferred,
           copies,
+          inputFiles,
           Dependencies.Report.of(graph),
           reader.bytesRead(),
           cpu,
@@ -171,6 +177,17 @@ record StageTask(
           store.writing().nanos(),
           requests.end());
     }
+  }
+
+  /**
+   * A shard whose keys have changed will keep records and state, and deferred state needs a file.
+   */
+  private List<String> filesToCome(
+      Plan plan, TaskFiles files, Set<String> deferred, TaskContext context) {
+    if (plan.roleOf(stage) == Operator.Role.FINDS_KEYS && !context.inbox().isEmpty()) {
+      return List.of(files.inputPath(), files.statePaths().get(0));
+    }
+    return deferred.stream().anyMatch(Folders::isDerived) ? files.statePaths() : List.of();
   }
 
   /**
@@ -266,6 +283,8 @@ record StageTask(
    * @param survivingShare of the rows that its steps sent, those that no other row cancelled
    * @param deferred the files of its steps that were sent to the last stage instead of the store
    * @param copies the segments that it saved for earlier stages
+   * @param inputFiles for each deferred file of kept input that it was sent, the durable file with
+   *     those bytes: mostly the same one
    * @param asked what the job's modules have asked of their bundle
    * @param requests null unless the process uses an object store
    */
@@ -277,6 +296,7 @@ record StageTask(
       double survivingShare,
       Set<String> deferred,
       List<Addition> copies,
+      Map<String, String> inputFiles,
       Dependencies.Report asked,
       long bytesRead,
       long cpuNanos,

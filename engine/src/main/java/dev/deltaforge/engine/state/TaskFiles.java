@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The files of one attempt, under a name that no other attempt has: at most one for kept input and
@@ -23,17 +25,31 @@ import java.util.UUID;
  * {@link Destination} says so, and the answers of a costly map always do.
  */
 public final class TaskFiles implements AutoCloseable {
+  private static final String TABLES = "tables-";
+
   private final FileIO files;
   private final Destination destination;
   private final String name;
   private final long segmentBytes;
   private final List<SegmentFile> further = new ArrayList<>();
+  private final UnaryOperator<String> naming;
   private int blobFiles;
   private final Map<Place, SegmentFile> byPlace = new HashMap<>();
 
   private record Place(Optional<String> folder, String prefix) {}
 
   public TaskFiles(FileIO files, Destination destination, int shard, long segmentBytes) {
+    this(files, destination, shard, segmentBytes, UnaryOperator.identity());
+  }
+
+  /** {@code naming} may give a file the path of one that was opened ahead for the same purpose. */
+  public TaskFiles(
+      FileIO files,
+      Destination destination,
+      int shard,
+      long segmentBytes,
+      UnaryOperator<String> naming) {
+    this.naming = naming;
     this.segmentBytes = segmentBytes;
     this.files = files;
     this.destination = destination;
@@ -42,6 +58,18 @@ public final class TaskFiles implements AutoCloseable {
 
   public boolean isDryRun() {
     return destination.isDryRun();
+  }
+
+  /** Returns the path that this attempt's file of kept input has, unless it takes another. */
+  public String inputPath() {
+    return destination.inputFolder() + "/" + name + ".seg";
+  }
+
+  /** As {@link #inputPath}, for the files of derived state. */
+  public List<String> statePaths() {
+    return (destination.separatesTables() ? Stream.of("", TABLES) : Stream.of(""))
+        .map(prefix -> destination.stateFolder() + "/" + prefix + name + ".seg")
+        .toList();
   }
 
   /** Throws unless a file can be saved. It leaves one that nobody names, as a lost attempt does. */
@@ -80,7 +108,7 @@ public final class TaskFiles implements AutoCloseable {
 
   /** Returns the file that takes the segments of the set. */
   public SegmentFile fileOf(String set) {
-    String prefix = destination.separatesTables() && Table.isSet(set) ? "tables-" : "";
+    String prefix = destination.separatesTables() && Table.isSet(set) ? TABLES : "";
     String own = AnswerSets.holdsAnswers(set) ? set.replace('/', '-') + "-" : prefix;
     return byPlace.computeIfAbsent(
         new Place(destination.folderOf(set), own),
@@ -106,7 +134,7 @@ public final class TaskFiles implements AutoCloseable {
 
   private SegmentFile create(Optional<String> folder, String fileName) {
     return folder.isPresent()
-        ? new SegmentFile(files, folder.get() + "/" + fileName)
+        ? new SegmentFile(files, naming.apply(folder.get() + "/" + fileName))
         : new SegmentFile(new Discarded(), fileName);
   }
 

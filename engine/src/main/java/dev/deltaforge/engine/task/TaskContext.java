@@ -5,11 +5,20 @@ import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.io.FileIO;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** What one attempt of a task can reach. */
 public interface TaskContext {
   /** Returns the store's files, perhaps through a cache. */
   FileIO files();
+
+  /**
+   * Returns what the workflow's tasks here share. Only for a runner that delivers the blocks of the
+   * very attempt whose result counts, and mostly keeps a shard's tasks in one process.
+   */
+  default Optional<EarlyFiles> earlyFiles() {
+    return Optional.empty();
+  }
 
   /** Returns what earlier tasks in this process have kept of the segments that they looked into. */
   BlockCache lookupCache();

@@ -182,6 +182,7 @@ class CoordinatorsTest {
         1,
         Set.of(),
         List.of(),
+        Map.of(),
         new Dependencies.Report(),
         0,
         0,

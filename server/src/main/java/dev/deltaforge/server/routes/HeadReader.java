@@ -12,6 +12,7 @@ import dev.deltaforge.protocol.ConsumerStatus;
 import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.server.schedule.Signal;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.model.Version;
 import java.time.Duration;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /**
@@ -48,6 +51,8 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
       List<ConsumerStatus> consumers,
       List<Hold> holds) {}
 
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Daemons.named("head-reader"));
   private final Store store;
   private final Signal wakeUp;
   private final Duration poll;
@@ -121,6 +126,7 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
 
   @Override
   public void close() {
+    threads.shutdown();
     version.close();
     position.close();
     arrivals.close();
@@ -150,15 +156,17 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
     return known.getValue();
   }
 
-  /** Reads the version first, so that it never reflects more than was accepted. */
+  /** Reads the logs side by side, since all who wait for a version wait for this too. */
   private Position readPosition() {
+    var batches = CompletableFuture.supplyAsync(store::accepted, threads);
+    var consumers = CompletableFuture.supplyAsync(store.consumers()::peek, threads);
     return store.atHead(
         head -> {
-          long accepted = store.accepted();
+          Optional<DeploymentReport> deployment = new Deployments(store).peekUnderWay(head);
+          long accepted = Math.max(batches.join(), head.inputVersion());
           Instant since =
               accepted > head.inputVersion() ? arrivalOf(head.inputVersion() + 1) : null;
-          Registry registry = store.consumers().peek();
-          Optional<DeploymentReport> deployment = new Deployments(store).peekUnderWay(head);
+          Registry registry = consumers.join();
           return new Position(
               head,
               accepted,

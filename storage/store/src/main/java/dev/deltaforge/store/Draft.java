@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -59,6 +60,11 @@ public final class Draft implements AutoCloseable {
    */
   public void allowAbandoning() {
     folders.allowAbandoning();
+  }
+
+  /** Hints that the commit will follow soon, so that the storage can prepare for it. */
+  public void expectCommit() {
+    versions.expectAppend();
   }
 
   /**
@@ -125,7 +131,10 @@ public final class Draft implements AutoCloseable {
     // Clean-up looks for a delta's files in this folder alone.
     own.removeIf(segment -> !folders.holdsDerived(segment.file()));
     delta.values().forEach(segments -> segments.retainAll(own));
-    SavedState saved = save(TableDelta.forgottenIn(state), origin);
+    Supplier<SavedState> saving = () -> save(TableDelta.forgottenIn(state), origin);
+    // A sealed draft cannot be given up, which only one with checkpoints may need after a failure.
+    SavedState saved =
+        branch == null && !folders.isShared() ? folders.sealingBeside(saving) : saving.get();
     SavedState recorded = TableDelta.recordedIn(saved, version, before.state(), delta);
     offered = true;
     if (branch != null) {
@@ -302,6 +311,16 @@ public final class Draft implements AutoCloseable {
 
     boolean holdsDerived(String file) {
       return Folders.parentOf(file).equals(OpenDrafts.stateFolder(name));
+    }
+
+    /** Starts on {@link #seal} while the work is done, since each waits for the storage. */
+    <T> T sealingBeside(Supplier<T> work) {
+      Supplier<T> sealing =
+          () -> {
+            var unused = seal();
+            return null;
+          };
+      return storage.each(List.of(work, sealing), Supplier::get).get(0);
     }
 
     /** Must come before each commit. Returns false if the files have been given up. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.run.DeferredWrites;
+import dev.deltaforge.engine.task.EarlyFiles;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
@@ -13,11 +14,19 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.testkit.engine.Pages.Page;
+import dev.deltaforge.zset.io.FileIO;
+import dev.deltaforge.zset.io.NewFile;
+import dev.deltaforge.zset.io.OpenFile;
 import java.io.Serializable;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +40,24 @@ import org.junit.jupiter.params.provider.EnumSource;
 class DeferredWritesTest {
   private volatile Fate fate = Fate.ARRIVES;
   private JobDriver driver;
+
+  /** What the attempts that save deferred files see of earlier ones, if not the same. */
+  private volatile EarlyFiles elsewhere;
+
+  private volatile boolean failsSaves;
+  private Store store;
+
+  private record ReadOnly(FileIO files) implements FileIO {
+    @Override
+    public NewFile create(String path) {
+      throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "planted");
+    }
+
+    @Override
+    public OpenFile open(String path) {
+      return files.open(path);
+    }
+  }
 
   private enum Fate {
     ARRIVES,
@@ -53,7 +80,7 @@ class DeferredWritesTest {
 
   @BeforeEach
   void build(@TempDir Path folder) {
-    Store store = Drivers.newStore(folder, 16);
+    store = Drivers.newStore(folder, 16);
     driver =
         new JobDriver(
             new Pages(new AtomicLong()),
@@ -79,6 +106,34 @@ class DeferredWritesTest {
     assertThat(report.files()).isEqualTo(2);
   }
 
+  @Test
+  void aLastStageInAnotherProcessDoesNotRelyOnTheFileOfTheMaps() {
+    elsewhere = new EarlyFiles(store.storage());
+    // These bodies are large enough to lie beside the rows, which point to them.
+    driver.submit(
+        "pages",
+        Pages.range(20, 30, it -> Change.upsert(new Page(it.id(), 0, 1, "z".repeat(5000)))));
+
+    long version = driver.run(Mode.INCREMENTAL).version();
+
+    assertThat(store.state(version).blobs()).isNotEmpty();
+    assertThat(store.state(version).files())
+        .filteredOn(file -> file.startsWith(Folders.INPUT + "/" + version + "-"))
+        .singleElement()
+        .asString()
+        .endsWith("-copy.seg");
+  }
+
+  @Test
+  void aFileOfTheMapsThatFailsInTheBackgroundIsSavedByTheRetryOfTheLastStage() {
+    failsSaves = true;
+
+    RunReport report = driver.run(Mode.INCREMENTAL);
+
+    assertThat(report.tasks().retried()).isOne();
+    assertThat(store.state(report.version()).files()).anyMatch(it -> it.endsWith("-copy.seg"));
+  }
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ARRIVES")
   void theAuditRefusesARunWhoseDeferredWrite(Fate planted) {
@@ -97,6 +152,18 @@ class DeferredWritesTest {
         context.inbox().stream()
             .flatMap(block -> DeferredWrites.isFile(block) ? fate.of(block) : Stream.of(block))
             .toList();
-    return task.run(new InterceptingRunner.Context(context, inbox, true));
+    TaskContext own = new InterceptingRunner.Context(context, inbox, true);
+    boolean hasMoved = elsewhere != null && inbox.stream().anyMatch(DeferredWrites::isFile);
+    boolean fails = failsSaves && inbox.stream().noneMatch(DeferredWrites::isFile);
+    InvocationHandler withEarlyFiles =
+        (proxy, method, arguments) ->
+            switch (method.getName()) {
+              case "earlyFiles" -> hasMoved ? Optional.of(elsewhere) : context.earlyFiles();
+              case "files" -> fails ? new ReadOnly(own.files()) : own.files();
+              default -> method.invoke(own, arguments);
+            };
+    Class<?>[] types = {TaskContext.class};
+    return task.run(
+        (TaskContext) Proxy.newProxyInstance(getClass().getClassLoader(), types, withEarlyFiles));
   }
 }

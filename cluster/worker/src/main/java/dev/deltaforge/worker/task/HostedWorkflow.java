@@ -71,6 +71,7 @@ final class HostedWorkflow {
   /** What still runs is a shadow or has lost a race, unless it has been stopped before. */
   void stopAll() {
     running.values().forEach(attempt -> attempt.stop(/* hasLost= */ true));
+    lane.earlyFiles().close();
   }
 
   private final class Attempt extends LaneContext {

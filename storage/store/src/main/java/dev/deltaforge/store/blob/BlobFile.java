@@ -44,6 +44,11 @@ public record BlobFile(
     return firstPartition <= last && first <= lastPartition;
   }
 
+  /** Returns the same bodies, in a copy of the file. */
+  public BlobFile inFile(String path) {
+    return new BlobFile(id, path, firstPartition, lastPartition, end, bytes, live, dictionary);
+  }
+
   /** Returns the same file, after the rows that {@code released} sums up were retracted. */
   public BlobFile without(BlobUsage released) {
     return new BlobFile(

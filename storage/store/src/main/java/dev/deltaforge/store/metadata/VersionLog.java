@@ -308,6 +308,11 @@ public final class VersionLog {
     return deltas.get(number, absent -> state(number).flatMap(it -> TableDelta.of(number, it)));
   }
 
+  /** See {@link CommitLog#expectAppend}. */
+  public void expectAppend() {
+    log.expectAppend();
+  }
+
   /** Tries to publish a version. If this throws, the outcome is unknown. */
   public CommitLog.Outcome append(Version version, SavedState state) {
 
