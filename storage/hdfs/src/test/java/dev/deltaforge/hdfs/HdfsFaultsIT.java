@@ -77,6 +77,7 @@ class HdfsFaultsIT {
   @Test
   void aProducersFileIsNotTakenAsItIsWhileTheNameNodeStillCountsALostReplica() {
     write("input/theirs");
+    hdfs.awaitReports("input/theirs");
     var syncing = new Configuration(hdfs.client);
     syncing.setBoolean("dfs.datanode.synconclose", true);
     hdfs.cluster.stopDataNode(0);
@@ -176,6 +177,7 @@ class HdfsFaultsIT {
     write("input/some");
     write("input/all");
 
+    List.of("input/some", "input/all").forEach(hdfs::awaitReports);
     hdfs.cluster.corruptReplica(0, blockOf("input/some"));
     hdfs.cluster.corruptReplica(1, blockOf("input/some"));
     hdfs.cluster.corruptBlockOnDataNodes(blockOf("input/all"));

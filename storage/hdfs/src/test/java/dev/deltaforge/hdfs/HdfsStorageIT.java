@@ -105,6 +105,7 @@ class HdfsStorageIT extends FolderStorageContract {
   }
 
   @Test
+  @Timeout(120)
   void anErasureCodedFileIsNotTakenForAReplicatedOne() throws IOException {
     var files = hdfs.cluster.getFileSystem(0);
     var coded = new org.apache.hadoop.fs.Path("/" + directory + "/coded");
@@ -121,7 +122,10 @@ class HdfsStorageIT extends FolderStorageContract {
       storage.putIfAbsent("coded/ours", new byte[3 << 20]);
 
       assertThat(storage.secure("coded/theirs")).isFalse();
-      assertThat(storage.secure("coded/ours")).isTrue();
+      while (!storage.secure("coded/ours")) {
+        // The NameNode hears of the replicas after their writer.
+        Hdfs.pause(10);
+      }
     }
     assertThat(files.getErasureCodingPolicy(new org.apache.hadoop.fs.Path(coded, "ours"))).isNull();
   }

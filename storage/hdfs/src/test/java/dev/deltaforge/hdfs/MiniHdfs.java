@@ -1,6 +1,7 @@
 package dev.deltaforge.hdfs;
 
 import dev.deltaforge.store.io.FolderStorage;
+import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -82,6 +83,23 @@ final class MiniHdfs implements AutoCloseable {
     return locateCalls()
         + counter("NameNodeActivity", "CreateFileOps")
         + counter("NameNodeActivity", "AddBlockOps");
+  }
+
+  /**
+   * Waits until the first NameNode has heard of three replicas of a source-of-truth file, which its
+   * writer knows of sooner.
+   */
+  void awaitReports(String path) {
+    try {
+      var client = cluster.getFileSystem(0).getClient();
+      while (!Folders.isDerived(path)
+          && client.getLocatedBlocks("/store/" + path, 0).getLocatedBlocks().stream()
+              .anyMatch(block -> block.getLocations().length < 3)) {
+        Hdfs.pause(5);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Waits until a file that was opened ahead has its first bytes on the DataNodes. */

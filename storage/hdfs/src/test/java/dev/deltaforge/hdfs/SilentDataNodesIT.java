@@ -376,6 +376,7 @@ class SilentDataNodesIT {
       file.write(bytes, 0, size);
       file.finish();
     }
+    hdfs.awaitReports(path);
     return bytes;
   }
 

@@ -138,6 +138,7 @@ class ZonesIT {
       file.write(new byte[3], 0, 3);
       file.finish();
     }
+    hdfs.awaitReports(path);
     return zonesOf(path);
   }
 
