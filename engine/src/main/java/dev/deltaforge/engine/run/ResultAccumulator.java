@@ -16,7 +16,6 @@ import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.protocol.RunReport.StageReport;
 import dev.deltaforge.protocol.RunReport.StepReport;
-import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Digest;
@@ -29,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -147,9 +145,7 @@ final class ResultAccumulator {
   State applyTo(State start, Coordinators coordinators) {
     StateEdit edit = new StateEdit(start).addAll(additions.durable());
     coordinators.applyTo(edit);
-    if (!additions.moved.isEmpty()) {
-      edit.changeBlobs(additions::withMovedFiles);
-    }
+    edit.moveBlobs(additions.moved);
     return edit.finish();
   }
 
@@ -252,16 +248,6 @@ final class ResultAccumulator {
       if (!saved.equals(file)) {
         moved.put(file, saved);
       }
-    }
-
-    private Map<String, List<BlobFile>> withMovedFiles(Map<String, List<BlobFile>> blobs) {
-      Map<String, List<BlobFile>> all = new TreeMap<>(blobs);
-      all.replaceAll(
-          (set, files) ->
-              files.stream()
-                  .map(it -> it.inFile(moved.getOrDefault(it.file(), it.file())))
-                  .toList());
-      return all;
     }
 
     Set<String> unsaved() {

@@ -58,6 +58,18 @@ public final class StateEdit {
     blobs = change.apply(blobs);
   }
 
+  /** Has the bodies of some files be read from copies, which are given by the files' paths. */
+  public void moveBlobs(Map<String, String> copies) {
+    if (!copies.isEmpty()) {
+      blobs = new TreeMap<>(blobs);
+      blobs.replaceAll(
+          (set, files) ->
+              files.stream()
+                  .map(it -> it.inFile(copies.getOrDefault(it.file(), it.file())))
+                  .toList());
+    }
+  }
+
   public <T> Optional<T> read(Note<T> note) {
     return note.readFrom(notes);
   }

@@ -148,7 +148,11 @@ class PoisonRecordTest {
             item -> {
               isInCall.set(true);
               // Longer than an attempt has that is cancelled.
-              LockSupport.parkNanos(4_000_000_000L);
+              long end = System.nanoTime() + 4_000_000_000L;
+              while (end - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
+                // A permit that an earlier wait has left ends this at once.
+                LockSupport.parkNanos(end - System.nanoTime());
+              }
               hasReturned.set(!Thread.currentThread().isInterrupted());
               return item;
             });
