@@ -26,6 +26,7 @@ public final class Tails {
   private static final AtomicLong BUSY_NANOS = new AtomicLong();
   private static volatile double slowness = 1;
   private static volatile boolean stalls;
+  private static volatile int waves = 1;
   private static WorkerPool pool;
   private static long term;
 
@@ -34,9 +35,11 @@ public final class Tails {
       implements Task<Long> {
     public Long run(TaskContext context) {
       int machine = NUMBERS.get(context.files());
-      double time = millis * Math.exp(0.12 * new SplittableRandom(seed + shard).nextGaussian());
-      time *= machine / 2 == shard / 2 ? 1 : machine < OWNERS ? 1.5 : 2;
+      double time = millis * Math.exp(0.12 * new SplittableRandom(seed + machine).nextGaussian());
+      time *= (machine / 2 == shard / waves / 2 ? 1 : machine < OWNERS ? 1.5 : 2) / waves;
       time *= machine == VICTIM ? slowness : 1;
+      // A machine has two threads, which must take its one core in the order of its queue.
+      LockSupport.parkNanos(millis * 4000L * (machine == shard / waves ? shard % waves : waves));
       CORES.get(machine).lock();
       long start = System.nanoTime();
       try {
@@ -52,7 +55,7 @@ public final class Tails {
         CORES.get(machine).unlock();
       }
       long sum = -context.inbox().stream().mapToLong(Tails::numberIn).sum();
-      for (int to = 0; sends && to < OWNERS; to++) {
+      for (int to = 0; sends && to < OWNERS * waves; to++) {
         long number = ThreadLocalRandom.current().nextLong();
         context.send(stage + 1, to, ByteBuffer.allocate(500).putLong(number).array());
         sum += number;
@@ -75,21 +78,26 @@ public final class Tails {
     reset();
     var unused = run(0, 60, 5, 0, stage -> {});
 
-    measure("short", 5, 7, 20, 0, stage -> {});
-    measure("short, 1% fail", 9, 7, 20, 0.01, stage -> {});
-    stalls = true;
-    measure("short, one stalls 0.15 s", 5, 7, 20, 0, stage -> {});
-    stalls = false;
-    measure("short, one killed", 5, 7, 20, 0, at(3, victim::restart));
-    measure("short, one frozen", 5, 7, 20, 0, at(3, () -> victim.freeze(true)));
-    Runnable zone = () -> IntStream.range(0, 14).forEach(n -> MACHINES.get(3 * n).freeze(true));
-    measure("short, a third frozen", 3, 7, 20, 0, at(3, zone));
-    if (args.length == 1) {
-      measure("long", 1, 2, 4000, 0, stage -> {});
+    if (!args[1].equals("long")) {
+      measure("short", 5, 7, 20, 0, stage -> {});
+      measure("short, 1% fail", 9, 7, 20, 0.01, stage -> {});
+      stalls = true;
+      measure("short, one stalls 0.15 s", 5, 7, 20, 0, stage -> {});
+      stalls = false;
+      measure("short, one killed", 5, 7, 20, 0, at(3, victim::restart));
+      measure("short, one frozen", 5, 7, 20, 0, at(3, () -> victim.freeze(true)));
+      Runnable zone = () -> IntStream.range(0, 14).forEach(n -> MACHINES.get(3 * n).freeze(true));
+      measure("short, a third frozen", 3, 7, 20, 0, at(3, zone));
+    }
+    if (!args[1].equals("short")) {
+      waves = args.length > 2 ? Integer.parseInt(args[2]) : 1;
+      measure("long", 1, 1, 5000, 0, stage -> {});
       Runnable doubt = () -> pool.to(victim.member().address()).standing().putOnProbation();
-      measure("long, one on probation", 1, 2, 4000, 0, at(0, doubt));
+      measure("long, one on probation", 1, 1, 5000, 0, at(0, doubt));
+      slowness = 2;
+      measure("long, one 2 times slower", 1, 1, 5000, 0, stage -> {});
       slowness = 4;
-      measure("long, one 4 times slower", 1, 2, 4000, 0, stage -> {});
+      measure("long, one 4 times slower", 1, 1, 5000, 0, stage -> {});
     }
     System.exit(0);
   }
@@ -132,17 +140,17 @@ public final class Tails {
     var work =
         new Messages.Work(
             job, true, false, true, Duration.ofMinutes(1), new FaultInjection(fail, 0), "");
-    Crew crew = pool.crewOf(pairs, () -> members, OWNERS, 8);
-    try (Workflow workflow = new WorkerWorkflow(crew, work, OWNERS, OWNERS, it -> it)) {
+    Crew crew = pool.crewOf(pairs, () -> members, OWNERS * waves, 8);
+    try (Workflow workflow = new WorkerWorkflow(crew, work, OWNERS * waves, OWNERS, it -> it)) {
       long sum = 0;
       for (int stage = 0; stage < stages; stage++) {
         before.accept(stage);
         boolean sends = stage + 1 < stages;
         List<Sleeper> tasks = new ArrayList<>();
-        for (int shard = 0; shard < OWNERS; shard++) {
+        for (int shard = 0; shard < OWNERS * waves; shard++) {
           tasks.add(new Sleeper(10_000 * seed + 100 * stage, stage, shard, millis, sends));
         }
-        List<Integer> next = sends ? List.of(stage + 1) : List.of();
+        List<Integer> next = List.of(stage + 1);
         sum += workflow.run(new Stage<>(stage, "", next, tasks)).stream().mapToLong(it -> it).sum();
       }
       if (sum != 0) {
