@@ -24,6 +24,8 @@ import dev.deltaforge.zset.io.FileIO;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -41,7 +43,7 @@ public final class InputStore {
   private final Config config;
   private final ZSetCursor rows;
   private final BlobReader bodies;
-  private final RecordWriter changes;
+  private final Replacements changes;
   private final RecordDecoder decoder;
   private final Thresholds.Blobs thresholds;
   private final RowWriter replaced = new RowWriter();
@@ -110,8 +112,13 @@ public final class InputStore {
     rows = context.saved(set);
     bodies = config.bodiesOf(input, set, context.reader());
     changes =
-        new RecordWriter(
-            set, context.changes(set), context.files(), InputChange.of(context).blobs, this::codec);
+        new Replacements(
+            new RecordWriter(
+                set,
+                context.changes(set),
+                context.files(),
+                InputChange.of(context).blobs,
+                this::codec));
     thresholds = context.thresholds().blobs();
   }
 
@@ -145,13 +152,16 @@ public final class InputStore {
     change = plusReplacement(change, stored, record, replaced);
     int headEnd = keyEnd + PartLayout.FINGERPRINT;
     if (!isLarge(record, keyEnd)) {
-      changes.replaceInline(replaced, record);
-    } else if (tryPatch(record, headEnd)) {
-      changes.replaceWithPatch(replaced, patched);
+      changes.inline(replaced, record);
+      return;
+    }
+    Optional<BooleanSupplier> hasBase = tryPatch(record, headEnd);
+    if (hasBase.isPresent()) {
+      changes.patched(replaced, record, headEnd, patched, hasBase.get());
     } else if (body == null) {
-      changes.replaceWithBlob(replaced, record, headEnd);
+      changes.whole(replaced, record, headEnd);
     } else {
-      changes.replaceWithBlob(replaced, record, headEnd, body);
+      changes.drained().replaceWithBlob(replaced, record, headEnd, body);
     }
   }
 
@@ -202,7 +212,8 @@ public final class InputStore {
 
   /** Returns the digest of the change to the records, wherever their bodies are. */
   public Digest finish() {
-    changes.finish(context.stats());
+    changes.drained().finish(context.stats());
+    bodies.endPatching();
     return change;
   }
 
@@ -219,16 +230,18 @@ public final class InputStore {
         : sum.plus(new Digest(1, Digest.hashOf(record.bytes(), record.length())));
   }
 
-  private boolean tryPatch(RowWriter record, int headEnd) {
+  private Optional<BooleanSupplier> tryPatch(RowWriter record, int headEnd) {
     if (!BlobPointer.isIn(replaced.bytes(), replaced.length())) {
-      return false;
+      return Optional.empty();
     }
     BlobPointer base = BlobPointer.in(replaced.bytes(), replaced.length());
     int mostBytes =
         thresholds
             .differences()
             .mostBytes(base.rawSize(), base.storedSize(), record.length() - headEnd);
-    return mostBytes > 0 && bodies.tryPatch(replaced, record, headEnd, mostBytes, patched);
+    return mostBytes > 0
+        ? bodies.tryPatch(replaced, record, headEnd, mostBytes, patched)
+        : Optional.empty();
   }
 
   private boolean isLarge(RowWriter record, int keyEnd) {

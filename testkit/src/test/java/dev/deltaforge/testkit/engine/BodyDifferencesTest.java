@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
@@ -21,11 +23,17 @@ import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobFile.BlobUsage;
+import dev.deltaforge.store.cache.CacheFolder;
+import dev.deltaforge.store.cache.CachedFiles;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.Pages.Page;
+import dev.deltaforge.zset.io.FileIO;
+import dev.deltaforge.zset.io.NewFile;
+import dev.deltaforge.zset.io.OpenFile;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Files;
@@ -35,6 +43,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
@@ -87,6 +97,42 @@ class BodyDifferencesTest {
     assertThat(differences()).isEqualTo(mode == Mode.FULL ? 0 : PAGES);
     assertThat(fileIds().equals(first)).isEqualTo(mode != Mode.FULL);
     assertKeeps(store, id -> fetched(id, 4));
+  }
+
+  @Test
+  void behindACacheBasesAreCheckedSideBySideAndOnlyADamagedOneCostsAWholeBody() throws IOException {
+    Set<Thread> readers = ConcurrentHashMap.newKeySet();
+    FileIO watched =
+        new FileIO() {
+          @Override
+          public NewFile create(String path) {
+            return store.storage().create(path);
+          }
+
+          @Override
+          public OpenFile open(String path) {
+            if (path.startsWith(Folders.INPUT)) {
+              readers.add(Thread.currentThread());
+            }
+            return store.storage().open(path);
+          }
+        };
+    var cache = new CacheFolder(folder.resolve("cache"), 1 << 30);
+    FileIO cached = new CachedFiles(watched, "store", cache, path -> true);
+    OpenFile.readStart(cached, state().blobFiles(SET).get(0).file(), (int) Files.size(firstFile()));
+    byte[] damaged = Files.readAllBytes(firstFile());
+    damaged[damaged.length / 2] ^= 1;
+    Files.write(firstFile(), damaged);
+    readers.clear();
+
+    submit(0, PAGES, id -> fetched(id, 1));
+    try (Runner runner = new ThreadRunner(cached, 1)) {
+      new Engine(store, runner, Phases.NONE).run(driver.job(), Mode.INCREMENTAL);
+    }
+
+    assertThat(readers).isNotEmpty().allMatch(it -> it.getName().equals("original-body"));
+    assertThat(differences()).isEqualTo(PAGES - 1);
+    assertKeeps(store, id -> fetched(id, 1));
   }
 
   @Test

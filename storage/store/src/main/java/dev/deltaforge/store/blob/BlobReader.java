@@ -15,8 +15,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import org.slf4j.LoggerFactory;
@@ -26,6 +29,14 @@ import org.slf4j.LoggerFactory;
  * Rows in ascending order cost at most one pass over each blob file. For one thread.
  */
 public final class BlobReader {
+  /** Says of a difference that the store is known to have its base. */
+  public static final BooleanSupplier CONFIRMED = () -> true;
+
+  static final int MOST_READ_BYTES = 256 << 10;
+
+  /** A body is close to the last if at most so many of its own size lie between them. */
+  static final int CLOSE_BODIES = 8;
+
   private static final int MOST_PREFETCHED_BYTES = 1 << 20;
 
   private final SegmentReader reader;
@@ -37,6 +48,7 @@ public final class BlobReader {
   private byte[] raw = {};
   private final BodyDiff diff = new BodyDiff();
   private int partition;
+  private OriginalBodies originals;
 
   /** What {@link #raw} was unpacked for, or null. A run often needs a base twice in a row. */
   private BlobPointer unpacked;
@@ -84,30 +96,63 @@ public final class BlobReader {
 
   /**
    * Makes {@code row} a stored row for the record, as a difference from the body that {@code old}
-   * points to. Returns false if that would take over {@code mostBytes}, or if that body is damaged,
-   * so that a record can always be replaced.
+   * points to. Returns nothing if that would take over {@code mostBytes}, or if that body is
+   * damaged, so that a record can always be replaced.
+   *
+   * <p>The row may be kept only once the result has said that the store has that body too, and not
+   * only a cache. That may wait, and the longer it is put off, the more such reads overlap.
    */
-  public boolean tryPatch(
+  public Optional<BooleanSupplier> tryPatch(
       RowWriter old, RowWriter record, int headEnd, int mostBytes, RowWriter row) {
     BlobPointer base = BlobPointer.in(old.bytes(), old.length());
+    BooleanSupplier confirmation = CONFIRMED;
     try {
       unpack(old.bytes(), old.length(), base);
       row.truncate(0).writeBytes(record.bytes(), 0, headEnd);
       if (!diff.tryWrite(raw, base.rawSize(), record, headEnd, mostBytes, row)) {
-        return false;
+        return Optional.empty();
+      } else if (reader.files().cacheMisses().isPresent()) {
+        checkStoreHasDictionaryOf(base);
+        confirmation = startCheckOf(base, unpackedChecksum);
+      } else {
+        checkStoreHas(base);
       }
-      checkStoreHas(base);
     } catch (DamagedFileException e) {
-      LoggerFactory.getLogger(BlobReader.class)
-          .warn("Keeping the new body of a record whole: {}", e.getMessage());
-      return false;
+      warnOf(e);
+      return Optional.empty();
     }
     var patch =
         new BlobPointer.Patch(row.length() - headEnd, record.length() - headEnd, unpackedChecksum);
     long hash = Digest.hashOf(record.bytes(), record.length());
     new BlobPointer(hash, base.offset(), base.storedSize(), base.rawSize(), base.fileId(), patch)
         .appendTo(row);
-    return true;
+    return Optional.of(confirmation);
+  }
+
+  /** Follows the last confirmation of a difference. Without it, some files close only when idle. */
+  public void endPatching() {
+    if (originals != null) {
+      originals.close();
+    }
+  }
+
+  private BooleanSupplier startCheckOf(BlobPointer base, int checksum) {
+    originals = originals == null ? new OriginalBodies(reader) : originals;
+    Supplier<ByteBuffer> original = originals.read(fileOf(base).file(), base);
+    return () -> {
+      try {
+        check(base, original.get(), checksum);
+        return true;
+      } catch (DamagedFileException e) {
+        warnOf(e);
+        return false;
+      }
+    };
+  }
+
+  private static void warnOf(DamagedFileException damage) {
+    LoggerFactory.getLogger(BlobReader.class)
+        .warn("Keeping the new body of a record whole: {}", damage.getMessage());
   }
 
   /** Returns whether the store has lost the body of a stored row, even if a cache has it. */
@@ -126,14 +171,22 @@ public final class BlobReader {
   private void checkStoreHas(BlobPointer base) {
     if (reader.file(fileOf(base).file()).behindCopy().isPresent()) {
       ReadAhead original = windowOn(base, partition).behindCopy();
-      if (baseChecksum(original.read(base.offset(), base.storedSize())) != unpackedChecksum) {
-        throw damaged(base, "fails its checksum");
-      }
-      BlobDictionary dictionary = fileOf(base).dictionary();
-      if (dictionary != null && !inStore.contains(dictionary)) {
-        dictionary.loadOriginal(reader.files());
-        inStore.add(dictionary);
-      }
+      check(base, original.read(base.offset(), base.storedSize()), unpackedChecksum);
+      checkStoreHasDictionaryOf(base);
+    }
+  }
+
+  private void check(BlobPointer base, ByteBuffer original, int checksum) {
+    if (baseChecksum(original) != checksum) {
+      throw damaged(base, "fails its checksum");
+    }
+  }
+
+  private void checkStoreHasDictionaryOf(BlobPointer base) {
+    BlobDictionary dictionary = fileOf(base).dictionary();
+    if (dictionary != null && !inStore.contains(dictionary)) {
+      dictionary.loadOriginal(reader.files());
+      inStore.add(dictionary);
     }
   }
 
@@ -248,11 +301,6 @@ public final class BlobReader {
    * when they do not, so a scan makes few large reads and a lone lookup reads only its body.
    */
   private static final class ReadAhead {
-    private static final int MOST_BYTES = 256 << 10;
-
-    /** A body is close to the last if at most so many of its own size lie between them. */
-    private static final int CLOSE_BODIES = 8;
-
     private final SegmentReader reader;
     private final BlobFile blobs;
     private final UnaryOperator<OpenFile> source;
@@ -279,12 +327,12 @@ public final class BlobReader {
 
     /** Returns those bytes of the file. They are valid until the next call. */
     ByteBuffer read(long offset, int size) {
-      if (size > MOST_BYTES) {
+      if (size > MOST_READ_BYTES) {
         // Dozens of windows are open at once, so none may hold on to a huge body.
         return ByteBuffer.wrap(readInto(new byte[size], offset, size));
       }
       boolean close = offset >= lastEnd && offset - lastEnd <= (long) CLOSE_BODIES * size;
-      ahead = close ? (int) Math.min(MOST_BYTES, 2L * ahead + size) : ahead / 4;
+      ahead = close ? (int) Math.min(MOST_READ_BYTES, 2L * ahead + size) : ahead / 4;
       lastEnd = offset + size;
       if (offset < windowOffset || lastEnd > windowOffset + windowSize) {
         fill(offset, size + (int) Math.max(0, Math.min(ahead, blobs.end() - lastEnd)));

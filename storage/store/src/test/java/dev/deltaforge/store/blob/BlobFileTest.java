@@ -140,7 +140,7 @@ class BlobFileTest {
     RowWriter row = new RowWriter();
     try (SegmentReader reader = new SegmentReader(files())) {
       BlobReader bodies = new BlobReader(reader, List.of(written));
-      assertThat(bodies.tryPatch(old, record, HEAD, 20, row)).isTrue();
+      assertThat(bodies.tryPatch(old, record, HEAD, 20, row)).contains(BlobReader.CONFIRMED);
     }
     assertThat(BlobPointer.recordLength(row.bytes(), row.length())).isEqualTo(record.length());
     records.set(0, record.toArray());
@@ -178,7 +178,7 @@ class BlobFileTest {
 
     try (SegmentReader reader = new SegmentReader(files())) {
       BlobReader bodies = new BlobReader(reader, List.of(written));
-      assertThat(bodies.tryPatch(old, record, HEAD, 20, new RowWriter())).isFalse();
+      assertThat(bodies.tryPatch(old, record, HEAD, 20, new RowWriter())).isEmpty();
     }
   }
 

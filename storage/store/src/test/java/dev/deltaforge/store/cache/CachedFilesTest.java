@@ -203,7 +203,9 @@ class CachedFilesTest {
         () -> {
           try (SegmentReader reader = new SegmentReader(process())) {
             return new BlobReader(reader, List.of(blobs))
-                .tryPatch(old, record, 6, 100, new RowWriter());
+                .tryPatch(old, record, 6, 100, new RowWriter())
+                .orElseThrow()
+                .getAsBoolean();
           }
         };
     assertThat(patches.getAsBoolean()).isTrue();
