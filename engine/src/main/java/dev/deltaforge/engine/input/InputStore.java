@@ -48,6 +48,7 @@ public final class InputStore {
   private final Thresholds.Blobs thresholds;
   private final RowWriter replaced = new RowWriter();
   private final RowWriter patched = new RowWriter();
+  private final PackedBody arrived = new PackedBody();
   private Digest change = Digest.EMPTY;
   private QuarantineStore quarantine;
   private BlobDictionary.DictionaryCodec codec;
@@ -86,7 +87,7 @@ public final class InputStore {
     }
 
     /** Returns null if they take no dictionary. */
-    public BlobDictionary.DictionaryCodec codecForNewBodies(FileIO files) {
+    BlobDictionary.DictionaryCodec codecForNewBodies(FileIO files) {
       if (dictionary == null) {
         return null;
       }
@@ -142,13 +143,18 @@ public final class InputStore {
     }
   }
 
+  /** As {@link #replace}, given a row from a {@link BodyPacker}, whose record it fills in. */
+  public void replaceByPacked(Cursor stored, GroupCursor change, RowWriter record) {
+    BodyPacker.unpack(change, codec(), arrived, record);
+    replace(stored, record, change.key().length(), arrived);
+  }
+
   /** Retracts a stored row, which may be null, and keeps a record, which may be empty. */
   public void replace(Cursor stored, RowWriter record, int keyEnd) {
     replace(stored, record, keyEnd, null);
   }
 
-  /** As the other, given the record's body as {@link #codec} packs it, or null. */
-  public void replace(Cursor stored, RowWriter record, int keyEnd, PackedBody body) {
+  private void replace(Cursor stored, RowWriter record, int keyEnd, PackedBody body) {
     change = plusReplacement(change, stored, record, replaced);
     int headEnd = keyEnd + PartLayout.FINGERPRINT;
     if (!isLarge(record, keyEnd)) {
@@ -166,7 +172,7 @@ public final class InputStore {
   }
 
   /** Returns what new bodies are packed with, or null if they take no dictionary. */
-  public BlobDictionary.DictionaryCodec codec() {
+  private BlobDictionary.DictionaryCodec codec() {
     if (codec == null) {
       codec = config.codecForNewBodies(context.reader().files());
     }

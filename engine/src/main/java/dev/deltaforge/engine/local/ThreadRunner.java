@@ -66,6 +66,11 @@ public final class ThreadRunner implements Runner {
   }
 
   @Override
+  public boolean isOnOneMachine() {
+    return true;
+  }
+
+  @Override
   public Workflow open(JobCode job, int shards) {
     return new View(true, false).open(job, shards);
   }
@@ -112,6 +117,11 @@ public final class ThreadRunner implements Runner {
     @Override
     public int shards(long inputBytes, int partitions) {
       return ThreadRunner.this.shards(inputBytes, partitions);
+    }
+
+    @Override
+    public boolean isOnOneMachine() {
+      return true;
     }
 
     @Override

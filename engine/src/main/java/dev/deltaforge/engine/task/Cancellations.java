@@ -177,6 +177,11 @@ public final class Cancellations {
     }
 
     @Override
+    public boolean isOnOneMachine() {
+      return runner.isOnOneMachine();
+    }
+
+    @Override
     public Workflow open(JobCode job, int shards) {
       return watched(runner.open(job, shards));
     }

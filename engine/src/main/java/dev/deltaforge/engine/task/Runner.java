@@ -54,6 +54,11 @@ public interface Runner extends AutoCloseable {
     return slots() < Integer.MAX_VALUE ? slots() : Math.max(1, workers().size());
   }
 
+  /** Returns whether its shuffle is known to cross no network. */
+  default boolean isOnOneMachine() {
+    return false;
+  }
+
   /** Returns about how much room its workers have for a shuffle, if they have told it. */
   default long scratchBytes() {
     return Long.MAX_VALUE;

@@ -12,6 +12,7 @@ import dev.deltaforge.engine.compaction.Compactor;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.engine.task.AttemptLog;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
@@ -73,6 +74,8 @@ class BlobsTest {
   private final AtomicLong mapped = new AtomicLong();
   private Thresholds.Blobs sizes = Thresholds.Blobs.DEFAULT;
   private String boilerplate = "";
+  private boolean areRunsLarge;
+  private final AtomicLong shuffledBytes = new AtomicLong();
   private volatile UnaryOperator<Object> tampering = part -> part;
 
   @BeforeEach
@@ -687,6 +690,20 @@ class BlobsTest {
     assertExact();
   }
 
+  @Test
+  void aLargeRunShufflesBodiesAsTheirFilesWillHoldThem() {
+    useDictionaries();
+    areRunsLarge = true;
+
+    assertThat(stageNames(publish(0, 2 * PAGES, 1, 0))).first().isEqualTo("fetch pages");
+    assertThat(shuffledBytes.getAndSet(0)).isLessThan(2 * PAGES * 500);
+    publish(PAGES, 3 * PAGES, 2, 1);
+
+    assertThat(shuffledBytes).hasValueLessThan(2 * PAGES * 500);
+    assertThat(blobs()).allMatch(file -> file.dictionary() != null);
+    assertExact();
+  }
+
   private static List<String> stageNames(RunReport report) {
     return report.stages().stream().map(stage -> stage.name()).toList();
   }
@@ -744,10 +761,12 @@ class BlobsTest {
 
   private Runner runner() {
     Runner threads = new InterceptingRunner(new ThreadRunner(store.storage(), 1), this::attempt);
-    return new WithThresholds(threads, () -> WithThresholds.of(sizes));
+    return new WithThresholds(
+        threads, () -> areRunsLarge ? WithThresholds.ofLargeRuns(sizes) : WithThresholds.of(sizes));
   }
 
   private <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
+    shuffledBytes.addAndGet(AttemptLog.Times.bytesOf(context.inbox()));
     return Tampering.copy(task.run(context), tampering);
   }
 }

@@ -47,6 +47,21 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
         usual.narrow());
   }
 
+  /** Returns these thresholds, with which no run counts as small. */
+  static Thresholds ofLargeRuns(Thresholds.Blobs blobs) {
+    Thresholds usual = of(Thresholds.Skew.DEFAULT, Thresholds.TopK.DEFAULT);
+    return new Thresholds(
+        usual.layout(),
+        usual.skew(),
+        usual.topK(),
+        usual.spills(),
+        usual.compaction(),
+        blobs,
+        usual.fanOut(),
+        usual.lists(),
+        usual.narrow());
+  }
+
   static Thresholds nothingOverdue() {
     Thresholds usual = Thresholds.DEFAULT;
     return new Thresholds(

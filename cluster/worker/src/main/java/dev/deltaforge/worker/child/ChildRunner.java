@@ -80,6 +80,11 @@ public final class ChildRunner implements Runner {
   }
 
   @Override
+  public boolean isOnOneMachine() {
+    return true;
+  }
+
+  @Override
   public Workflow open(JobCode job, int shards) {
     var work =
         new Messages.Work(

@@ -7,6 +7,7 @@ import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.cost.MapWork.InputVolume;
+import dev.deltaforge.engine.input.BodyPacker;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.OperatorContext;
@@ -55,16 +56,17 @@ public record BodyFetch(InputLayout input, Shape key, int mapper, int quarantine
   @Override
   public void run(Cursor requests, OperatorContext context) {
     InputConfig config = InputConfig.of(context);
-    PackedRecords packed = new PackedRecords(this, context);
+    BodyPacker packer = new BodyPacker(context, config.store());
     if (config.isBulk()) {
       PendingScan.SmallUploads.prefetch(config.parts().values(), context);
       config
           .parts()
-          .forEach((ordinal, part) -> BulkLoad.send(this, ordinal, part, packed, context));
+          .forEach((ordinal, part) -> BulkLoad.send(this, ordinal, part, packer, context));
     }
     InputChange found = InputChange.of(context);
     RowReader in = new RowReader();
     RowWriter record = new RowWriter();
+    PackedRecords packed = new PackedRecords(this, context);
     for (boolean more = requests.next(); more; ) {
       int ordinal = partOf(requests, in);
       Part part = config.parts().get(ordinal);
@@ -84,7 +86,9 @@ public record BodyFetch(InputLayout input, Shape key, int mapper, int quarantine
             context.send(quarantine, record, 1);
           } else {
             found.add(MapWork.atMost(InputVolume.NONE, new InputVolume(record.length(), 0)));
-            packed.packIfWorthwhile(record, in.position());
+            if (config.packs()) {
+              packer.pack(record, in.position());
+            }
             context.send(mapper, record, 1);
           }
         }

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.cost.MapWork.InputVolume;
+import dev.deltaforge.engine.input.BodyPacker;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.PendingInput.PendingOperations;
@@ -51,11 +52,12 @@ final class BulkLoad {
 
   /** Sends a part's lines, and counts each upsert as an insert. */
   static void send(
-      BodyFetch fetch, int ordinal, Part part, PackedRecords packed, OperatorContext context) {
+      BodyFetch fetch, int ordinal, Part part, BodyPacker packer, OperatorContext context) {
     RowReader in = new RowReader();
     RowWriter record = new RowWriter();
     RowWriter out = new RowWriter();
     InputChange found = InputChange.of(context);
+    boolean packs = InputConfig.of(context).packs();
     long bytes = 0;
     Cursor line = context.reader().scan(part.index());
     try (BodyReader bodies =
@@ -72,7 +74,9 @@ final class BulkLoad {
           out.writeBytes(record.bytes(), in.position() - PartLayout.HEADER, record.length());
           found.inserted++;
           bytes += out.length() - PLACE;
-          packed.packIfWorthwhile(out, placeEnd);
+          if (packs) {
+            packer.pack(out, placeEnd);
+          }
         }
         context.send(fetch.mapper(), out, 1);
       }

@@ -5,6 +5,7 @@ import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.batch.OrderEvent;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.input.BasisRecords;
+import dev.deltaforge.engine.input.BodyPacker;
 import dev.deltaforge.engine.input.DeclaredOrder;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.InputStore;
@@ -291,11 +292,15 @@ public final class InputCoordinator
         : packs(input) ? stores.configForPacking(input) : stores.configForPending();
   }
 
-  /** In a small run, the dictionary would cost each task more than its few bodies could save. */
+  /**
+   * To unpack a body costs more than a shuffle within one machine saves. In a small run, so does
+   * the dictionary.
+   */
   private boolean packs(String input) {
     double bytes =
         bulk.contains(input) ? pendingBytes : meanRecordBytes * (found.inserted + found.updated);
-    return bytes > run.shards().count() * run.runner().thresholds().spills().smallRunBytes();
+    return !run.runner().isOnOneMachine()
+        && bytes > run.shards().count() * run.runner().thresholds().spills().smallRunBytes();
   }
 
   private PendingOperations operationsOf(String input) {
@@ -360,7 +365,7 @@ public final class InputCoordinator
    * @param replaced whether the pending parts are all that the input is now to hold
    * @param sweeps whether the input needs an {@link OrderSweep}
    * @param isBulk whether they come as a {@link BulkLoad}
-   * @param packs whether {@link BodyFetch} is to pack large bodies as the store does
+   * @param packs whether {@link BodyFetch} is to use a {@link BodyPacker}
    * @param store what reads the input's records. Null until the keys are found, except for a {@link
    *     ChangeDetector} that must look for damage
    * @param order what reads order values from records. Only the {@link ChangeDetector} has it

@@ -11,6 +11,7 @@ import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.cost.MapWork.InputVolume;
 import dev.deltaforge.engine.input.BasisRecords;
+import dev.deltaforge.engine.input.BodyPacker;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.InputStore;
 import dev.deltaforge.engine.input.MapShare;
@@ -33,7 +34,6 @@ import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.store.blob.PackedBody;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
@@ -213,7 +213,6 @@ public record Mapper<T>(
     private final SetWriter fingerprintChanges;
     private final RowWriter oldRecord = new RowWriter();
     private final RowWriter newRecord = new RowWriter();
-    private final PackedBody packedBody = new PackedBody();
     private final RowWriter savedFingerprint = new RowWriter();
     private final RowWriter oldFingerprint = new RowWriter();
     private final RowWriter newFingerprint = new RowWriter();
@@ -347,11 +346,10 @@ public record Mapper<T>(
         if (!kept.readQuarantined(change, newRecord)) {
           throw OperatorFailures.belowZero();
         }
-      } else if (isUpsert && PackedRecords.hasBlock(change)) {
-        PackedRecords.unpackBlock(change, newRecord);
-      } else if (isUpsert && PackedRecords.hasPackedBody(change)) {
-        PackedRecords.unpackBody(change, kept.codec(), packedBody, newRecord);
-        kept.replace(stored, newRecord, change.key().length(), packedBody);
+      } else if (isUpsert && PackedRecords.isPacked(change)) {
+        PackedRecords.unpack(change, newRecord);
+      } else if (isUpsert && BodyPacker.hasPacked(change)) {
+        kept.replaceByPacked(stored, change, newRecord);
         return;
       } else {
         copy(isUpsert ? change : null, newRecord);
