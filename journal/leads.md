@@ -35,7 +35,6 @@ Suspected losses and wrong answers come first.
 - Read: a lake file that is overwritten by an equally large one, before the source has read its drop, has the wrong keys deleted.
 - Read: a SQL job of 0.4.0 with a narrowed `DECIMAL` is not stopped, since only views are compared.
 - Read: after a catalog's stale answer, the Iceberg sink may delete a committed step's files. An outside commit just after a step's decision costs that table its tag.
-- Read: after a salvage, a Kafka source may take its messages again over later batches, as a folder source does.
 - Read: an approved hold with a poison record waits behind a later hold. After ten deployments, a dropped input cannot be exported.
 - Read: refusals and pending bytes have no budget, and the list of an old table's segments grows with the kept versions.
 - Read: a snapshot of more keys than a sixteenth of the heap holds can starve beside refetches.

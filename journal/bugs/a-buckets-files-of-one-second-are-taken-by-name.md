@@ -6,7 +6,7 @@
 
 **Cause.** Ties of time were broken by name. [The earlier fix](a-source-takes-one-seconds-files-by-name.md) helped only servers that list milliseconds.
 
-**Fix.** Files with the same time in whole seconds share a batch, and `TiedFiles` compares their parsed keys. The source stops if they disagree on a key whose lines have no order of their own. Stopping at every tie would refuse each parallel export, and sorting numbers in names would be another guess. A producer whose names do sort needs a way to say so once, which is `sorted_names`. Equal times that are finer than a second still go by name: such files were written within one tick of the clock.
+**Fix.** Files with the same time in whole seconds share a batch, and `TiedFiles` compares their parsed keys. The source stops if they disagree on a key whose lines have no order of their own. Stopping at every tie would refuse each parallel export, and sorting numbers in names would be another guess. A producer whose names do sort needs a way to say so once, which is `sorted_names`. [Finer times](files-of-one-tick-were-taken-by-name.md) came later.
 
 **Test.** `FolderOrderTest.filesOfOneSecondStopTheSourceOnlyIfTheirOrderMatters`, and the two tests after it.
 

@@ -6,8 +6,17 @@
 
 **Cause.** The steps give the input the old store's records, but the source keeps the backup's position. Kafka's source reads on in the same way.
 
-**Fix.** None yet. The steps name the first batch that may be undone, and say to repeat such changes after the source's sync. A reload would undo them too. The way out is to copy the old store's position and marks, paused at the salvaged version. But reading on from the backup's position is also what brings back a source's lost records, so that must stay possible.
+**Fix.** The salvage copies the old store's position and marks, for every source that is no table's. If some of what the source took is lost, in a pending batch or among the records, the source is paused before that, as by a rollback. A step then replays it. If another writer has changed the input since, a replay could undo that, so the source waits for the operator, and the step names the first such batch. A lost replay or reload asks for a reload.
 
-**Test.** `SalvageStepsTest.aFoldersSourceUndoesNoLaterBatch` is expected to fail.
+Versions from before the source's next batch still record the backup's point. A replay after a rollback to one of them asks for `--confirm overwrite`, as any replay beside another writer does.
 
-**Cost.** None.
+| option | why not |
+| --- | --- |
+| Only name the batches that may be undone | That was the first answer. The source still undid them unasked |
+| Reload the source | It undoes the same batches |
+| Move the source by a batch, so that versions record it | A restored store takes no batch of its own before the steps, and a repeated salvage would refuse it |
+| Never pause | Reading again is what brings back a source's lost records |
+
+**Test.** `SalvageStepsTest.aFoldersSourceUndoesNoLaterBatch`, and the six tests after it. `KafkaSourceIT.aSalvagedSourceUndoesNoLaterBatch`.
+
+**Cost.** The salvage reads and writes the marks once. An operator who leaves out its steps no longer gets the source's lines since the backup, but by `--reload`.

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage of a store whose sources and deployments have moved on since its backup. */
 class SalvageStepsTest extends SourceCase {
@@ -50,22 +49,97 @@ class SalvageStepsTest extends SourceCase {
   }
 
   @Test
-  void theBatchesThatAFoldersSourceWillUndoAreNamed() throws IOException {
-    correctAFile();
-
-    assertThat(salvage(task -> {})).anyMatch(it -> it.contains("from 'correction' on"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the source takes its files since the backup again, over later batches",
-      withExceptions = AssertionError.class)
   void aFoldersSourceUndoesNoLaterBatch() throws IOException {
     correctAFile();
 
-    salvage(task -> {});
+    assertThat(salvage(task -> {})).noneMatch(it -> it.contains("source"));
 
     assertThat(synced(restored)).isEqualTo("a=1 b=5");
+    json("clean", restored);
+    arrive("3.jsonl", "c=1");
+    assertThat(synced(restored)).isEqualTo("a=1 b=5 c=1");
+    json("verify", restored);
+  }
+
+  @Test
+  void norDoesOneThatWasAddedAfterTheBackup() throws IOException {
+    json("source", "remove", store, "in");
+    json("backup", store, backup);
+    json("source", "add", store, "in", "--from", drop);
+    take("1.jsonl", "a=1 b=1");
+    publish(store, "b=5");
+
+    salvage(task -> {});
+
+    json("source", "add", restored, "in", "--from", drop);
+    assertThat(synced(restored)).isEqualTo("a=1 b=5");
+  }
+
+  @Test
+  void aSourceTakesAgainOnlyItsLostBatch() throws IOException {
+    correctAFile();
+    arrive("3.jsonl", "c=1");
+    sync(store).succeeded();
+
+    assertThat(salvageWithoutUploads(task -> {})).isEmpty();
+
+    assertThat(published(restored)).isEqualTo("a=1 b=5 c=1");
+    assertThat(synced(restored)).isEqualTo("a=1 b=5 c=1");
+  }
+
+  @Test
+  void aSourceBringsBackItsLostRecords() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    take("2.jsonl", "b=2");
+    Folders.damage(store.resolve("input"));
+
+    salvageWithoutUploads(task -> {});
+
+    assertThat(synced(restored)).isEqualTo("a=1 b=2");
+  }
+
+  @Test
+  void aSourceWaitsIfItsLostBatchWouldUndoALaterOne() throws IOException {
+    correctAFile();
+    arrive("3.jsonl", "c=1");
+    sync(store).succeeded();
+    json("submit", store, file("c=5"), "--id=later");
+
+    assertThat(salvage(task -> {})).anyMatch(it -> it.contains("from 'later' on"));
+
+    sync(restored).failed(2, "a salvage", "--replay");
+    assertThat(synced(restored, "--replay", OVERWRITE)).isEqualTo("a=1 b=5 c=1");
+  }
+
+  @Test
+  void aSourceThatHasLostItsMarksWaitsToo() throws IOException {
+    correctAFile();
+    for (Path file : Folders.files(store.resolve("ids"))) {
+      if (file.getFileName().toString().startsWith("marks.")) {
+        Files.delete(file);
+      }
+    }
+
+    assertThat(salvage(task -> {})).anyMatch(it -> it.contains("from 'correction' on"));
+
+    sync(restored).failed(2, "a salvage", "--replay");
+    assertThat(synced(restored, "--replay", OVERWRITE)).isEqualTo("a=1 b=1");
+  }
+
+  @Test
+  void aSourceThatARollbackHadPausedStaysSo() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    take("2.jsonl", "b=1");
+    take("wrong.jsonl", "b=666");
+    json("rollback", store, "--to", 2);
+    json("run", store);
+
+    salvage(task -> {});
+
+    sync(restored).failed(2, "paused");
+    assertThat(synced(restored, "--skip")).isEqualTo("a=1 b=1");
   }
 
   @Test
@@ -170,6 +244,10 @@ class SalvageStepsTest extends SourceCase {
   /** Loses a pending batch, runs the salvage's commands, and returns its other steps. */
   private List<String> salvage(Consumer<String> doTask) throws IOException {
     json("submit", store, file("lost=1"));
+    return salvageWithoutUploads(doTask);
+  }
+
+  private List<String> salvageWithoutUploads(Consumer<String> doTask) throws IOException {
     for (Path upload : Folders.files(store.resolve("uploads"))) {
       Files.delete(upload);
     }

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,9 +103,11 @@ abstract class SourceCase {
     Files.setLastModifiedTime(drop.resolve(name), FileTime.fromMillis(1000 * seconds));
   }
 
+  /** Gives the file the present time, since the disk's own clock may not tell it from the last. */
   void write(String name, String items) throws IOException {
     Files.createDirectories(drop.resolve(name).getParent());
-    Files.write(drop.resolve(name), lines(items));
+    Files.setLastModifiedTime(
+        Files.write(drop.resolve(name), lines(items)), FileTime.from(Instant.now()));
   }
 
   static Cli.Result sync(Path target, String... options) {

@@ -221,30 +221,6 @@ class SourcesTest extends SourceCase {
   }
 
   @Test
-  void afterASalvageASourceReadsOnFromTheBackupsPosition() throws IOException {
-    write("a.jsonl", "a=1");
-    synced(store);
-    Path backup = folder.resolve("backup");
-    json("backup", store, backup);
-    write("b.jsonl", "b=2");
-    synced(store);
-    Folders.damage(store.resolve("input"));
-    Path restored = folder.resolve("restored");
-
-    json(
-        "restore",
-        backup,
-        restored,
-        "--catch-up-from",
-        store,
-        "--take-over",
-        "--salvage",
-        folder.resolve("out"));
-
-    assertThat(synced(restored)).isEqualTo("a=1 b=2");
-  }
-
-  @Test
   void aSealedStoreRunsNoConnector() throws IOException {
     write("a.jsonl", "a=1");
     synced(store);

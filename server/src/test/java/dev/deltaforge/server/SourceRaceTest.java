@@ -14,6 +14,8 @@ import dev.deltaforge.protocol.SyncRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -136,8 +138,10 @@ class SourceRaceTest extends ServerCase {
   }
 
   private Path land(String name, String text) throws IOException {
-    return Files.write(
-        Files.createDirectories(folder.resolve("drop")).resolve(name), Rig.document("1", text));
+    Path file = Files.createDirectories(folder.resolve("drop")).resolve(name);
+    // The disk's own clock may not tell it from the last file.
+    return Files.setLastModifiedTime(
+        Files.write(file, Rig.document("1", text)), FileTime.from(Instant.now()));
   }
 
   private void addFolder(Client client) {

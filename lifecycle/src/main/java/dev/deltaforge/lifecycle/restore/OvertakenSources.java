@@ -4,57 +4,167 @@ import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.metadata.SourceMarks;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.SourceMove;
+import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
 /**
  * The sources of a restored store whose inputs a salvage takes beyond their positions.
  *
- * <p>A table's source reads the difference between two snapshots, which has no line for a row that
- * has changed back. So it loses its position. Any other source takes its lines again, which does
- * harm only if another writer has changed the same keys since.
+ * <p>A source gets the old store's position, so that it takes nothing twice. If the salvage lacks
+ * some of what it took, it is paused before that, as by a rollback. A table's source reads the
+ * difference between two snapshots, which mends no lost row, so it loses its position.
+ *
+ * @param positions the old store's, from no later than {@code batches}. Empty if they are lost
+ * @param batches all that the restored store lacks, by number
+ * @param covered the number of the last batch that {@code records} stand for
+ * @param hasUnnamed whether batches after that one are lost even by name
+ * @param logged by id, the batches that the old store's log still has
  */
 record OvertakenSources(
-    Store old, Store restored, List<Salvage.Records> records, Collection<Salvage.Lacking> batches) {
+    Store old,
+    Store restored,
+    Map<String, SourcePosition> positions,
+    List<Salvage.Records> records,
+    NavigableMap<Long, Salvage.Lacking> batches,
+    long covered,
+    boolean hasUnnamed,
+    Map<String, Batch> logged) {
   private static final Set<String> OF_TABLES = Set.of("deltaforge:", "iceberg:", "delta:");
 
+  /** Returns whether a source, and no producer, must bring this batch again. */
+  boolean isLeftToASource(Salvage.Lacking batch) {
+    return batch.files().isEmpty() && all().keySet().stream().anyMatch(it -> isOf(it, batch));
+  }
+
   void settle(ResendSteps steps) {
-    new TreeMap<>(restored.sources().all())
+    all()
         .forEach(
             (name, at) -> {
               if (!hasMovedInOld(name, at)) {
                 return;
-              }
-              if (!OF_TABLES.contains(at.prefix())) {
-                askForLaterBatches(name, at, steps);
-              } else if (getsLines(name, at)) {
-                endPosition(name, at);
-                steps.task(
-                    "The source '%s' no longer knows which rows '%s' has. Resume it with `source sync --reload`."
-                        .formatted(name, at.input()));
+              } else if (!OF_TABLES.contains(at.prefix())) {
+                follow(name, at, steps);
+              } else if (getsLines(name, at) && restored.sources().of(name).isPresent()) {
+                end(name, restored.sources().of(name).orElseThrow(), steps);
               }
             });
   }
 
+  private Map<String, SourcePosition> all() {
+    Map<String, SourcePosition> all = new TreeMap<>(restored.sources().all());
+    all.putAll(positions);
+    return all;
+  }
+
+  /** An earlier salvage may have set the position, whose batch the restored store then lacks. */
   private boolean hasMovedInOld(String name, SourcePosition at) {
-    return Damage.unlessDamaged(() -> old.sources().all().get(name))
-        .filter(it -> it.batch().equals(at.batch()) && Objects.equals(it.paused(), at.paused()))
-        .isEmpty();
+    return !positions.containsKey(name)
+        || batches.values().stream().anyMatch(it -> isOf(name, it))
+        || restored
+            .sources()
+            .of(name)
+            .filter(it -> it.batch().equals(at.batch()) && Objects.equals(it.paused(), at.paused()))
+            .isEmpty();
+  }
+
+  private void follow(String name, SourcePosition at, ResendSteps steps) {
+    boolean lacksRecords =
+        hasUnnamed
+            || records.stream()
+                .anyMatch(it -> it.input().equals(at.input()) && ResendSteps.lacksSome(it));
+    Optional<SourcePosition> copy =
+        Optional.ofNullable(positions.get(name))
+            .flatMap(it -> Damage.unlessDamaged(() -> withOwnMarks(name, it)));
+    boolean retakesAll = lacksRecords || copy.isEmpty();
+    Optional<Long> first =
+        (retakesAll ? batches : batches.tailMap(covered, false))
+            .entrySet().stream()
+                .filter(it -> isOf(name, it.getValue()))
+                .filter(it -> retakesAll || it.getValue().files().isEmpty())
+                .map(Map.Entry::getKey)
+                .findFirst();
+    if (first.isEmpty() && !hasUnnamed) {
+      copy.ifPresent(it -> move(name, it));
+      return;
+    }
+    List<Salvage.Lacking> since = List.copyOf(batches.tailMap(first.orElse(0L)).values());
+    // A rollback names no input.
+    Optional<String> other =
+        since.stream()
+            .filter(it -> !isOf(name, it))
+            .filter(it -> it.inputs().isEmpty() || it.inputs().contains(at.input()))
+            .map(Salvage.Lacking::id)
+            .findFirst();
+    SourcePosition base = copy.or(() -> restored.sources().of(name)).orElseGet(() -> unread(at));
+    if (since.stream().anyMatch(it -> isRewind(name, it) && (retakesAll || it.files().isEmpty()))) {
+      end(name, base, steps);
+      return;
+    }
+    move(name, base.pausedAt(retakesAll ? reflected(name) : before(name, since.get(0))));
+    if (other.isEmpty() && !hasUnnamed) {
+      steps.replay(name);
+    } else {
+      steps.task(
+          "The source '%s' is paused, since some of what it took is lost. Resume it with `source sync --replay --confirm overwrite`. Then repeat under new ids what others have done to the same keys of '%s', from %s on."
+              .formatted(
+                  name,
+                  at.input(),
+                  other.filter(it -> !hasUnnamed).map("'%s'"::formatted).orElse("the backup")));
+    }
+  }
+
+  private SourcePosition withOwnMarks(String name, SourcePosition at) {
+    try (var marks = new SourceMarks(old.storage(), at.marks())) {
+      return at.withMarks(marks.copyTo(restored.storage(), name, at.point().step()));
+    }
+  }
+
+  private static SourcePosition unread(SourcePosition at) {
+    return new SourcePosition(
+        at.batch(), at.at(), at.prefix(), at.input(), SourcePoint.START, List.of(), null, null);
+  }
+
+  /** Returns how much of a source the restored store's own batches reflect. */
+  private SourcePoint reflected(String name) {
+    var head = restored.head();
+    return SourcePoint.after(head, restored.batches(head.inputVersion(), restored.accepted()))
+        .getOrDefault(name, SourcePoint.START);
+  }
+
+  private SourcePoint before(String name, Salvage.Lacking batch) {
+    return Optional.ofNullable(logged.get(batch.id()))
+        .map(Batch::source)
+        .map(SourceMove::from)
+        .map(SourcePosition::point)
+        .orElseGet(() -> reflected(name));
   }
 
   private boolean getsLines(String name, SourcePosition at) {
     return records.stream().anyMatch(it -> it.input().equals(at.input()))
-        || batches.stream().anyMatch(it -> isOf(name, it) && !it.files().isEmpty());
+        || batches.values().stream().anyMatch(it -> isOf(name, it) && !it.files().isEmpty());
   }
 
-  private void endPosition(String name, SourcePosition at) {
-    var ended = at.lostFor("a salvage has given its input later rows");
-    if (!restored.sources().note(new SourceMove(name, at, ended, List.of(), null))) {
+  private void end(String name, SourcePosition at, ResendSteps steps) {
+    move(name, at.lostFor("a salvage has given its input later rows"));
+    steps.task(
+        "The source '%s' no longer knows which rows '%s' has. Resume it with `source sync --reload`."
+            .formatted(name, at.input()));
+  }
+
+  private void move(String name, SourcePosition to) {
+    SourcePosition from = restored.sources().of(name).orElse(null);
+    if (!restored.sources().note(new SourceMove(name, from, to, List.of(), null))) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
           "The source '%s' has moved during the salvage. Stop all that uses %s, and repeat the command."
@@ -62,18 +172,10 @@ record OvertakenSources(
     }
   }
 
-  /** A rollback names no input. */
-  private void askForLaterBatches(String name, SourcePosition at, ResendSteps steps) {
-    batches.stream()
-        .dropWhile(it -> !isOf(name, it))
-        .filter(it -> !isOf(name, it))
-        .filter(it -> it.inputs().isEmpty() || it.inputs().contains(at.input()))
-        .findFirst()
-        .ifPresent(
-            it ->
-                steps.task(
-                    "The source '%s' will take again all that it took since the backup. After its `source sync`, repeat under new ids what others have done to the same keys of '%s', from '%s' on."
-                        .formatted(name, at.input(), it.id())));
+  /** The id of a replay or reload has no step. */
+  private static boolean isRewind(String source, Salvage.Lacking batch) {
+    return isOf(source, batch)
+        && Folders.numberIn(batch.id().substring(SourceMove.idPrefixOf(source).length())) < 0;
   }
 
   private static boolean isOf(String source, Salvage.Lacking batch) {

@@ -151,6 +151,13 @@ public final class ResendSteps {
     }
   }
 
+  /** Has a paused source take again what no other writer has changed since. */
+  void replay(String source) {
+    steps.add(
+        new Step(
+            List.of("source", "sync", store, source, "--replay", "--confirm=overwrite"), null));
+  }
+
   /** Repeats a quarantine or a release. */
   void operation(Batch batch, Shape.Struct key) {
     List<String> options = new ArrayList<>(List.of("--input=" + batch.input()));

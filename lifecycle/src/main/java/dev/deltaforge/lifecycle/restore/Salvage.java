@@ -24,6 +24,7 @@ import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.SourceMove;
+import dev.deltaforge.store.model.SourcePosition;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.text.RowJson;
 import java.io.BufferedOutputStream;
@@ -123,6 +124,9 @@ public record Salvage(Store old, Store restored, Path folder) {
     }
     List<String> changes = new ArrayList<>();
     Divergence.findLackingChanges(old, restored, changes::add);
+    // The old store may still be served, and a position must not be ahead of what is salvaged.
+    Map<String, SourcePosition> positions =
+        Damage.unlessDamaged(old.sources()::all).orElse(Map.of());
     Map<String, Batch> logged = new HashMap<>();
     Damage.unlessDamaged(old.history()::logged)
         .ifPresent(all -> all.forEach(it -> logged.put(it.id(), it)));
@@ -140,13 +144,14 @@ public record Salvage(Store old, Store restored, Path folder) {
     List<Records> records = new ArrayList<>();
     long covered =
         base().filter(base -> writeRecords(base.state, records, steps)).map(Base::upTo).orElse(0L);
-    if (unnamed > 0 && restored.accepted() + unnamed > covered) {
+    boolean hasUnnamed = unnamed > 0 && restored.accepted() + unnamed > covered;
+    if (hasUnnamed) {
       steps.task(
           "Send again the %,d batches after the backup whose ids are lost.".formatted(unnamed));
     }
     NavigableMap<Long, Lacking> batches = new TreeMap<>();
     receipts.stream()
-        // The restored store's sources read on from their own positions.
+        // The sources get their positions apart from the batches.
         .filter(it -> !it.content().equals(SourceMove.ALONE))
         .forEach(it -> batches.put(it.number(), lacking(it, logged.get(it.id()))));
     if (records.stream().anyMatch(ResendSteps::lacksSome)) {
@@ -159,7 +164,13 @@ public record Salvage(Store old, Store restored, Path folder) {
         covered = last.getKey() - 1;
       }
     }
+    var sources =
+        new OvertakenSources(
+            old, restored, positions, records, batches, covered, hasUnnamed, logged);
     for (Lacking batch : batches.tailMap(covered, false).values()) {
+      if (sources.isLeftToASource(batch)) {
+        continue;
+      }
       Batch own = logged.get(batch.id);
       Optional<JobCode> job =
           own != null && own.kind().namesRecords() ? jobOf(own.input()) : Optional.empty();
@@ -167,7 +178,7 @@ public record Salvage(Store old, Store restored, Path folder) {
           it -> steps.operation(own, it.input(Optional.of(own.input())).keyShape()),
           () -> steps.batch(batch));
     }
-    new OvertakenSources(old, restored, records, batches.values()).settle(steps);
+    sources.settle(steps);
     var report = new Report(changes, unnamed, List.copyOf(batches.values()), records, steps.all());
     try (Storage storage = Storage.at(folder.toString())) {
       storage.putIfAbsent(REPORT, Json.WIRE.write(report));

@@ -1,7 +1,6 @@
 package dev.deltaforge.connect.intake;
 
 import dev.deltaforge.connect.intake.WatchedFolder.Found;
-import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 
@@ -53,11 +52,6 @@ record FileMark(String stamp, Fate fate, Place place, String checksum) {
 
     boolean isNew() {
       return step == NEXT;
-    }
-
-    /** Returns whether it is a time in whole seconds, within which files came in any order. */
-    boolean isCoarse() {
-      return isNew() && rank % TimeUnit.SECONDS.toNanos(1) == 0;
     }
 
     String text() {

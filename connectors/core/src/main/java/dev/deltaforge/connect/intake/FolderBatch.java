@@ -105,7 +105,7 @@ final class FolderBatch {
 
                   @Override
                   public Collection<List<String>> ties() {
-                    return namesByTie().values();
+                    return namesByTie().values().stream().filter(it -> it.size() > 1).toList();
                   }
                 }));
         toRead.clear();
@@ -118,7 +118,7 @@ final class FolderBatch {
 
   /** Returns whether nothing says in which order the files of this place were written. */
   boolean mayBeTied(Place place) {
-    return place.isCoarse() && !folder.hasSortedNames() && intake.choice() != Resume.REPLAY;
+    return place.isNew() && !folder.hasSortedNames() && intake.choice() != Resume.REPLAY;
   }
 
   private Map<Place, List<String>> namesByTie() {

@@ -200,7 +200,7 @@ final class FolderRead {
     return folder.readinessOf(entries.stream().map(Entry::file).toList());
   }
 
-  /** Files that share a second share a batch, in which they are compared. */
+  /** Files that share a time share a batch, in which they are compared. */
   private int endOfBatch(List<Entry> due, int from) {
     int to = from;
     for (long bytes = 0;

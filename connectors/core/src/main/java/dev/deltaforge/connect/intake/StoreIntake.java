@@ -146,7 +146,7 @@ final class StoreIntake implements Intake, AutoCloseable {
     } else if (isPaused) {
       require(
           answer == Resume.SKIP && canSkip,
-          "A rollback, or another source's reload, has paused the source '%s'. `source sync --replay` takes again what was undone%s."
+          "A rollback, a salvage or another source's reload has paused the source '%s'. `source sync --replay` takes again what was undone%s."
               .formatted(
                   spec.name(),
                   canSkip

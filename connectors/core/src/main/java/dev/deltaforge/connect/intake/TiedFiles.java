@@ -17,8 +17,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Refuses files of one second if their order, which nobody knows, would decide a record. It does
- * not for equal records, or for lines that have order values or dates of their own.
+ * Refuses files of one time if their order, which nobody knows, would decide a record. It does not
+ * for equal records, or for lines that have order values or dates of their own.
  */
 final class TiedFiles {
   private static final int NO_FILE = -1;
@@ -78,7 +78,7 @@ final class TiedFiles {
       throw new DeltaForgeException(
           ErrorCode.BAD_INPUT,
           """
-          %s and %s have different records of one key, and the same time, in whole seconds. So the \
+          %s and %s have different records of one key, and the same time of modification. So the \
           source cannot tell which is newer, and has stopped. Remove the outdated lines from the \
           older file. If names sort as the files were written, `source sync --replay --confirm \
           changed` takes them so. To say that for good, add the source again with --option %s=true."""

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A folder's files count once each, and keep their places. */
 class FolderOrderTest extends FolderCase {
@@ -163,9 +162,6 @@ class FolderOrderTest extends FolderCase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "equal times that are finer than a second go by name",
-      withExceptions = AssertionError.class)
   void filesOfOneTickOfTheClockAreNotTakenByName() throws IOException {
     for (int part : List.of(9, 10)) {
       Path file = Files.write(drop.resolve("part-" + part + ".jsonl"), lines("a=" + part));

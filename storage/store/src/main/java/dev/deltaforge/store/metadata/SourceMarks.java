@@ -126,10 +126,24 @@ public final class SourceMarks implements AutoCloseable {
     }
     List<byte[]> rows =
         values.entrySet().stream().map(it -> rowOf(it.getKey(), step, it.getValue())).toList();
-    try (SegmentFile file = newFile(source, step)) {
+    try (SegmentFile file = newFile(storage, source, step)) {
       List<Segment> next = ArchivedIds.plus(base, rows, file, storage, this::copyKept);
       file.finish();
       return next;
+    }
+  }
+
+  /** Writes these marks, which are those of a step, to another store. */
+  public List<Segment> copyTo(Storage target, String source, long step) {
+    if (segments.isEmpty()) {
+      return segments;
+    }
+    try (SegmentFile file = newFile(target, source, step)) {
+      SegmentWriter writer = file.segment(SegmentWriter.Layout.PROBED);
+      copyKept(allRows(), writer);
+      List<Segment> copy = writer.finish().stream().toList();
+      file.finish();
+      return copy;
     }
   }
 
@@ -159,7 +173,7 @@ public final class SourceMarks implements AutoCloseable {
     if (segments.isEmpty()) {
       return segments;
     }
-    try (SegmentFile file = newFile(source, step)) {
+    try (SegmentFile file = newFile(storage, source, step)) {
       SegmentWriter writer = file.segment(SegmentWriter.Layout.PROBED);
       Cursor rows = allRows();
       for (boolean hasRow = rows.next(); hasRow; ) {
@@ -196,7 +210,7 @@ public final class SourceMarks implements AutoCloseable {
     return in.reset(rows.row(), Partitions.PREFIX).readString();
   }
 
-  private SegmentFile newFile(String source, long step) {
+  private static SegmentFile newFile(Storage storage, String source, long step) {
     return new SegmentFile(
         storage, Folders.IDS + "/" + PREFIX + source + "." + Folders.uniqueName(step));
   }

@@ -54,8 +54,8 @@ public record SourcePoint(
     return points;
   }
 
-  /** Records the points in the report of the version that adds these batches to {@code base}. */
-  public static void addTo(ObjectNode report, Version base, List<Batch> batches) {
+  /** Returns the points of the version that adds these batches to {@code base}. */
+  public static Map<String, SourcePoint> after(Version base, List<Batch> batches) {
     Map<String, SourcePoint> points = savedIn(base);
     for (Batch batch : batches) {
       if (batch.operation() instanceof Operation.Rollback rollback) {
@@ -74,6 +74,12 @@ public record SourcePoint(
             to.paused() == null ? to.point() : to.paused().undoing(to.point()));
       }
     }
+    return points;
+  }
+
+  /** Records those points in that version's report. */
+  public static void addTo(ObjectNode report, Version base, List<Batch> batches) {
+    Map<String, SourcePoint> points = after(base, batches);
     if (!points.isEmpty()) {
       // A saved report is parsed text, whose small numbers are not equal to longs.
       report.set(FIELD, Json.WIRE.read(Json.WIRE.write(points), JsonNode.class));

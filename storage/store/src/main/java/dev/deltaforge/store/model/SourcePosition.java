@@ -32,6 +32,11 @@ public record SourcePosition(
     return new SourcePosition(batch, at, prefix, input, point, marks, reflected, lost);
   }
 
+  /** Returns this position with a copy of its marks. */
+  public SourcePosition withMarks(List<Segment> copy) {
+    return new SourcePosition(batch, at, prefix, input, point, copy, paused, lost);
+  }
+
   /** Returns this position, from which only a reload goes on. */
   public SourcePosition lostFor(String reason) {
     return new SourcePosition(batch, at, prefix, input, point, marks, paused, reason);
