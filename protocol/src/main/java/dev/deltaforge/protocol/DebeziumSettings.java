@@ -24,6 +24,7 @@ public final class DebeziumSettings {
   private static final Pattern CHECKED =
       Pattern.compile(
           "connector\\.class|skipped\\.operations|snapshot\\.mode|errors\\.tolerance"
+              + "|include\\.unknown\\.datatypes"
               + "|event\\.(converting|processing)\\.failure\\.handling\\.mode"
               + "|value\\.converter(\\.replace\\.null\\.with\\.default)?|transforms(\\..+\\.type)?");
 

@@ -10,6 +10,9 @@ import java.util.function.Function;
 
 /** A source's saved marks, with those that one batch adds. An empty mark counts as none. */
 final class BatchMarks {
+  /** Of each kind, since a replay or reload holds its marks in the heap until it ends. */
+  static final long MOST_HELD = Runtime.getRuntime().maxMemory() / 16 / 200;
+
   private final Function<String, Optional<String>> saved;
   private final Map<String, String> known = new HashMap<>();
   private final Map<String, String> added = new HashMap<>();

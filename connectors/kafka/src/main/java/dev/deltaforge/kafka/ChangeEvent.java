@@ -34,6 +34,11 @@ record ChangeEvent(
     return sourceText("connector").equals("postgresql");
   }
 
+  /** A binary log has whole old rows. Other databases may send null for a large old value. */
+  boolean isFromBinlog() throws IOException {
+    return List.of("mysql", "mariadb").contains(sourceText("connector"));
+  }
+
   /** With the full replica identity, PostgreSQL sends the old row of every update and delete. */
   boolean disprovesFullIdentity() throws IOException {
     return (operation.equals("u") || operation.equals("d")) && before == null && isPostgres();
@@ -45,7 +50,7 @@ record ChangeEvent(
   }
 
   private static long numberIn(JsonSpan object, String field) throws IOException {
-    JsonSpan value = object.fields().get(field);
+    JsonSpan value = object == null ? null : object.fields().get(field);
     return value == null || value.isNull() ? 0 : Long.parseLong(value.text());
   }
 

@@ -14,7 +14,10 @@ import java.util.UUID;
 final class ColumnHistory {
   private static final String LATEST = "columns";
 
-  /** Repeated events, and those of other partitions, may return to a layout that was taken. */
+  /** Has the place of the event that brought the latest layout. */
+  private static final String SINCE = "latest columns since";
+
+  /** Older events, repeated or in other partitions, may return to a layout that was taken. */
   private static final String TAKEN = "columns ";
 
   private final MessageFormat format;
@@ -32,8 +35,7 @@ final class ColumnHistory {
   }
 
   void check(MessageChange change) {
-    if (change.isSkipped) {
-      // The operator may have submitted a snapshot in place of the events so far.
+    if (change.startsAnew) {
       marks.put(LATEST, "");
       last = null;
     }
@@ -43,12 +45,15 @@ final class ColumnHistory {
     last = change.layout;
     String json = Json.WIRE.tree(last).toString();
     String taken = TAKEN + UUID.nameUUIDFromBytes(json.getBytes(UTF_8));
-    if (marks.has(LATEST) && marks.has(taken)) {
+    long place = change.row == null ? 0 : change.row.place();
+    boolean isNew = marks.has(SINCE) && place > Long.parseLong(marks.get(SINCE));
+    if (marks.has(LATEST) && marks.has(taken) && (!isNew || marks.get(LATEST).equals(json))) {
       return;
     } else if (marks.has(LATEST) && change.snapshot == null) {
       requireUnchanged(marks.read(LATEST, Layout.class), change);
     }
     marks.put(LATEST, json);
+    marks.put(SINCE, Long.toString(place));
     marks.set(taken);
   }
 
@@ -56,7 +61,7 @@ final class ColumnHistory {
     List<String> changed =
         last.names.stream()
             .filter(name -> fields.stream().anyMatch(name::equalsIgnoreCase))
-            .filter(name -> hasChanged(name, old, /* isPostgres= */ change.row != null))
+            .filter(name -> hasChanged(name, old, change.row != null && change.row.isPostgres()))
             .toList();
     String place = change.message.partition() + ":" + change.message.offset();
     List<String> vouched = new ArrayList<>(format.connector().alterations());

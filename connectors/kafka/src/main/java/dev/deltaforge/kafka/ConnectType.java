@@ -127,6 +127,16 @@ record ConnectType(
     return !type.isEmpty();
   }
 
+  /** Returns whether a value may be a float or JSON, which can be written in several ways. */
+  boolean hasSpellings(JsonSpan value) throws IOException {
+    if (isKnown()) {
+      return type.startsWith("float") || type.equals("double") || name.equals(JSON);
+    }
+    return value.startsWith('"')
+        ? value.text().startsWith("{") || value.text().startsWith("[")
+        : value.text().contains(".");
+  }
+
   /** Debezium has no placeholder for most arrays, for bits, or for bytes that it sends as text. */
   boolean mayLackPlaceholder(Shape field) {
     Shape shape = field instanceof Shape.Maybe maybe ? maybe.value() : field;

@@ -1,12 +1,16 @@
 package dev.deltaforge.kafka;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -29,7 +33,7 @@ final class Gaps implements TombstoneGuard.Log {
   private final String topic;
   private Leaders leaders;
 
-  private record Gap(long first, long last) {}
+  record Gap(long first, long last) {}
 
   Gaps(Brokers brokers, String topic, Leaders leaders) {
     this.brokers = brokers;
@@ -49,22 +53,12 @@ final class Gaps implements TombstoneGuard.Log {
     for (long deadline = Brokers.deadline(); !open.isEmpty(); ) {
       boolean hasMoved = false;
       for (FetchResponseData.PartitionData answer : fetchFromOneLeader(open)) {
-        if (answer.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+        Deque<Gap> gaps = open.get(answer.partitionIndex());
+        Gap first = gaps.getFirst();
+        if (!explains(answer, gaps)) {
           return true;
         }
-        Deque<Gap> gaps = open.get(answer.partitionIndex());
-        for (RecordBatch stored : FetchResponse.recordsOrFail(answer).batches()) {
-          if (gaps.isEmpty() || stored.lastOffset() < gaps.getFirst().first) {
-            continue;
-          }
-          Gap gap = gaps.removeFirst();
-          if (stored.baseOffset() > gap.first || !isWhole(stored)) {
-            return true;
-          } else if (stored.lastOffset() < gap.last) {
-            gaps.addFirst(new Gap(stored.nextOffset(), gap.last));
-          }
-          hasMoved = true;
-        }
+        hasMoved |= !first.equals(gaps.peekFirst());
       }
       if (hasMoved) {
         deadline = Brokers.deadline();
@@ -77,11 +71,44 @@ final class Gaps implements TombstoneGuard.Log {
     return false;
   }
 
-  /** Compaction may leave an empty batch, but of a marker only once its transaction has gone. */
+  /**
+   * Removes the gaps that an answer shows to be markers or aborted messages, and returns false at
+   * any other. The consumer may have read another replica, which had compacted what this one has.
+   */
+  static boolean explains(FetchResponseData.PartitionData answer, Deque<Gap> gaps) {
+    if (answer.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+      return false;
+    }
+    List<FetchResponseData.AbortedTransaction> aborted =
+        new ArrayList<>(Objects.requireNonNullElse(answer.abortedTransactions(), List.of()));
+    for (RecordBatch stored : FetchResponse.recordsOrFail(answer).batches()) {
+      Predicate<FetchResponseData.AbortedTransaction> isItsOwn =
+          it -> it.producerId() == stored.producerId() && it.firstOffset() <= stored.baseOffset();
+      if (stored.isControlBatch()) {
+        aborted.removeIf(isItsOwn);
+      }
+      if (gaps.isEmpty() || stored.lastOffset() < gaps.getFirst().first) {
+        continue;
+      }
+      Gap gap = gaps.removeFirst();
+      boolean isHidden =
+          stored.isControlBatch()
+              || (isWhole(stored)
+                  && stored.isTransactional()
+                  && aborted.stream().anyMatch(isItsOwn));
+      if (stored.baseOffset() > gap.first || !isHidden) {
+        return false;
+      } else if (stored.lastOffset() < gap.last) {
+        gaps.addFirst(new Gap(stored.nextOffset(), gap.last));
+      }
+    }
+    return true;
+  }
+
+  /** Compaction may leave an empty batch. */
   private static boolean isWhole(RecordBatch stored) {
     Integer count = stored.countOrNull();
-    return stored.isControlBatch()
-        || (count != null && count == stored.nextOffset() - stored.baseOffset());
+    return count != null && count == stored.nextOffset() - stored.baseOffset();
   }
 
   private static Map<Integer, Deque<Gap>> gapsOf(Offsets from, TopicReader.Fetched batch) {
@@ -124,6 +151,7 @@ final class Gaps implements TombstoneGuard.Log {
         });
     var fetch =
         FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 1, wanted)
+            .isolationLevel(IsolationLevel.READ_COMMITTED)
             .setMaxBytes(RESPONSE_BYTES);
     return brokers.send(leader, fetch, ClientSettings.TIMEOUT.dividedBy(2)).stream()
         .flatMap(it -> ((FetchResponse) it).data().responses().stream())

@@ -8,7 +8,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 final class KafkaErrors {
   /** The way past events from which the table's rows cannot be told. */
   static final String START_FROM_TABLE =
-      "remove the source, submit a snapshot of the table, and add the source again with --option skip=RANGES for all messages from before that snapshot";
+      "remove the source, submit a snapshot of the table, and add the source again with --option skip=PARTITION:0-LAST for all messages from before that snapshot";
 
   private KafkaErrors() {}
 

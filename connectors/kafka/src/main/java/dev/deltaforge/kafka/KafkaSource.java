@@ -293,6 +293,7 @@ final class KafkaSource implements Source {
     lastEnds = List.of();
     var converter = new MessageConverter(intake.input(), intake.fields(), format);
     held.update(to, topic.highWatermarks(), new RecordHashes(intake.input().keyShape(), converter));
+    var keys = new TakenKeys(intake, topic, settings, compaction.isCompacted());
     Offsets at = from;
     reader.begin(from, to.next());
     for (boolean isLast = false; !isLast; ) {
@@ -305,11 +306,13 @@ final class KafkaSource implements Source {
       if (compaction.mustRepeat(batch, () -> digestOf(from, batch.to()))) {
         return take(intake, topic, from, to, compaction);
       }
+      var marks = new BatchMarks(intake::mark);
+      keys.check(batch, hasGap && compaction.trustsGaps(), marks);
       // Even an empty topic gets a position, so that the expiry of its first messages would show.
       if (!intake.position().entrySet().containsAll(batch.to().position().entrySet())) {
         Map<String, String> position =
             compaction.notes().addedTo(LastMessageHashes.positionAfter(intake.position(), batch));
-        MessageLines.accept(intake, format, at, batch, hasGap, position);
+        MessageLines.accept(intake, format, at, batch, hasGap, position, marks);
       }
       at = batch.to();
       isLast = batch.isLast();

@@ -34,6 +34,9 @@ final class MessageChange {
   /** Whether the operator has had it left out. */
   boolean isSkipped;
 
+  /** Whether so were all before it in its partition, as when a snapshot has been submitted. */
+  boolean startsAnew;
+
   RowEvent row;
   ColumnHistory.Layout layout;
 

@@ -14,6 +14,7 @@ import java.nio.charset.CharacterCodingException;
 import java.time.DateTimeException;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.slf4j.Logger;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 /** Finds what each message says by itself. For one thread. */
 final class MessageConverter {
   private static final Logger LOG = LoggerFactory.getLogger(MessageConverter.class);
+  private static final Pattern INNER_ARRAY = Pattern.compile("\\[+(L[\\w.]+;|[A-Z])@[0-9a-f]{1,8}");
 
   private final MessageFormat format;
   private final List<String> fields;
@@ -36,7 +38,7 @@ final class MessageConverter {
     this.fields = fields.names();
     lines = new InputLines(input, fields, format.connector());
     keys = new MessageKeys(input, lines, format);
-    rows = new RowEvents(this.fields);
+    rows = new RowEvents(this.fields, format);
   }
 
   MessageChange convert(ConsumerRecord<byte[], byte[]> message) {
@@ -69,6 +71,10 @@ final class MessageConverter {
   private void fill(MessageChange change) throws IOException {
     if (format.skips(change.message)) {
       logSkip(change);
+      change.startsAnew = format.skipsAllUpTo(change.message);
+      if (format.isDebezium() && !change.startsAnew && change.message.value() != null) {
+        change.row = rowOfSkipped(change.message);
+      }
     } else if (change.message.value() == null) {
       if (format.takesTombstones()) {
         tombstone(change);
@@ -79,6 +85,17 @@ final class MessageConverter {
       record(change);
     }
     change.line = inOneLine(change.line);
+  }
+
+  /** Returns null if the message does not say which row it changes. */
+  private RowEvent rowOfSkipped(ConsumerRecord<byte[], byte[]> message) {
+    try {
+      ChangeEvent event = ChangeEvent.of(values.read(message.value()));
+      Payload row = event.operation().equals("d") ? event.before() : event.after();
+      return row == null ? null : rows.of(event, keyOf(row, new MessageChange(message)));
+    } catch (IOException | IllegalArgumentException | DateTimeException unreadable) {
+      return null;
+    }
   }
 
   private void tombstone(MessageChange change) throws IOException {
@@ -125,6 +142,7 @@ final class MessageConverter {
     Payload key = keyOf(row, change);
     if (isComplete(change, row.value(), event.disprovesFullIdentity())) {
       requireAllColumns(row.value());
+      requireFlatArrays(row.value());
       boolean changesKey = change.message.headers().lastHeader("__debezium.oldkey") != null;
       if (!format.takesNulls() && event.mayOmitLargeValues(changesKey)) {
         requireTrueNulls(row);
@@ -186,6 +204,20 @@ final class MessageConverter {
               + KafkaErrors.START_FROM_TABLE);
     }
     return readings.get(change.keyForm);
+  }
+
+  /** Of an array within an array of texts, Debezium sends only Java's name for that object. */
+  private void requireFlatArrays(JsonSpan row) throws IOException {
+    for (Map.Entry<String, JsonSpan> column : row.fields().entrySet()) {
+      List<JsonSpan> elements = column.getValue().elements();
+      if (!elements.isEmpty()
+          && lines.shapeOf(column.getKey()) != null
+          && INNER_ARRAY.matcher(elements.get(0).text()).matches()) {
+        throw new IOException(
+            "has an array of several dimensions in the column '%s', whose values Debezium does not send"
+                .formatted(column.getKey()));
+      }
+    }
   }
 
   /** Debezium writes every null, so a column that is missing is unknown. */

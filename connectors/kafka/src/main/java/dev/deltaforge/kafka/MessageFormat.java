@@ -136,6 +136,10 @@ record MessageFormat(
     return false;
   }
 
+  boolean skipsAllUpTo(ConsumerRecord<?, ?> message) {
+    return unskippedPartOf(new Range(message.partition(), 0, message.offset())).isEmpty();
+  }
+
   /** Writes what the option {@code skip} leaves of some ranges. */
   String unskipped(Stream<Range> ranges) {
     return Range.join(ranges.flatMap(range -> unskippedPartOf(range).stream()));

@@ -24,9 +24,6 @@ final class MessageLines implements FileSource {
   /** Fits one chunk of the parser. */
   private static final int BYTES_IN_A_FILE = 1400 << 10;
 
-  /** A replay or reload holds its marks in the heap until it ends. */
-  private static final long MOST_HELD_MARKS = Runtime.getRuntime().maxMemory() / 16 / 200;
-
   private static final String NAME = "kafka://messages/";
 
   private final int number;
@@ -47,9 +44,9 @@ final class MessageLines implements FileSource {
       Offsets from,
       TopicReader.Fetched batch,
       boolean hasGap,
-      Map<String, String> position)
+      Map<String, String> position,
+      BatchMarks marks)
       throws IOException {
-    var marks = new BatchMarks(intake::mark);
     Shape.Struct fields = intake.fields();
     List<List<MessageChange>> parts = convert(intake, fields, format, batch.messages());
     var columns = new ColumnHistory(format, marks, fields.names());
@@ -122,7 +119,7 @@ final class MessageLines implements FileSource {
         fields.names(),
         from,
         /* startsOver= */ wasLost && intake.position().isEmpty(),
-        /* isComplete= */ !hasGap && heldMarks < MOST_HELD_MARKS);
+        /* isComplete= */ !hasGap && heldMarks < BatchMarks.MOST_HELD);
   }
 
   /** Leaves out the marks that a replay or reload holds. */

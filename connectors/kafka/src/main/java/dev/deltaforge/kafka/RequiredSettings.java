@@ -5,6 +5,7 @@ import static dev.deltaforge.errors.Usage.require;
 import dev.deltaforge.protocol.DebeziumSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -64,6 +65,10 @@ final class RequiredSettings {
         lacks.add("- %s=%s, or %s".formatted(rule.name, rule.sound.get(0), rule.harm));
       }
     }
+    if (settings.getOrDefault("connector.class", "").toLowerCase(Locale.ROOT).contains("postgres")
+        && !Boolean.parseBoolean(settings.get("include.unknown.datatypes"))) {
+      lacks.add("- include.unknown.datatypes=true, or a change has null for a type such as name");
+    }
     if (Stream.of(settings.getOrDefault("transforms", "").split(",", -1))
         .map(name -> settings.getOrDefault("transforms." + name.strip() + ".type", ""))
         .anyMatch(type -> type.endsWith("ExtractNewRecordState"))) {
@@ -78,7 +83,7 @@ final class RequiredSettings {
         Save the JSON of such a connector in a file, and add the source with --option \
         settings=FILE. If the source exists, remove it first, which keeps its position. If the \
         topic has events from other settings, submit a snapshot of the table, and leave them out \
-        with --option skip=RANGES."""
+        with --option skip=PARTITION:0-LAST."""
             .formatted(String.join("\n", lacks)));
   }
 }

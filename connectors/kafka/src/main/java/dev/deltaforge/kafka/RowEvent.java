@@ -1,11 +1,13 @@
 package dev.deltaforge.kafka;
 
 /**
- * What one of PostgreSQL's events says about its row, for {@link RowHistory}. The key and the rows
- * are hashes, those of rows over the declared columns.
+ * What an event says about its row, for {@link RowHistory}. The key and the rows are hashes, those
+ * of rows over the declared columns.
  *
  * @param before is {@link #NO_ROW} for an insert, and null if the event does not say
- * @param lsn grows with each change of a key, and is the same in a repeated event
+ * @param after of a snapshot's row may be only the start of the hash that a change would give
+ * @param place in the database's log: PostgreSQL's LSN, and elsewhere the change's time. A repeated
+ *     event has the same one, so an event with a higher one than all before it is new
  * @param transaction is 0 if unknown
  * @param millis when the change was committed, or when a snapshot read the row
  * @param mayBeFiller whether the key looks like what Debezium sends for columns that it lacks, and
@@ -16,7 +18,8 @@ record RowEvent(
     String before,
     String after,
     boolean isSnapshot,
-    long lsn,
+    boolean isPostgres,
+    long place,
     long transaction,
     long millis,
     boolean mayBeFiller) {

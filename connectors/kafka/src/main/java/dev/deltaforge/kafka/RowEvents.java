@@ -7,10 +7,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 
 /** Sums up events for {@link RowHistory} and {@link ColumnHistory}. For one thread. */
@@ -23,12 +25,14 @@ final class RowEvents {
   private static final Pattern FILLER = Pattern.compile("[0.-]*|false|AA==");
 
   private final List<String> fields;
+  private final MessageFormat format;
   private final ByteArrayOutputStream out = new ByteArrayOutputStream();
   private final MessageDigest digest;
   private ConnectType type;
   private ColumnHistory.Layout layout;
 
-  RowEvents(List<String> fields) {
+  RowEvents(List<String> fields, MessageFormat format) {
+    this.format = format;
     this.fields = fields.stream().sorted().toList();
     try {
       digest = MessageDigest.getInstance("SHA-256");
@@ -48,10 +52,12 @@ final class RowEvents {
     return layout;
   }
 
-  /** Returns null unless the event is PostgreSQL's, in which we can tell one that is repeated. */
+  /** Returns null if the event has no place, by which we could tell one that is repeated. */
   RowEvent of(ChangeEvent event, Payload key) throws IOException {
     boolean isSnapshot = event.operation().equals("r");
-    if (!event.isPostgres() || (!isSnapshot && event.sourceNumber("lsn") == 0)) {
+    boolean isPostgres = event.isPostgres();
+    long place = event.sourceNumber(isPostgres ? "lsn" : "ts_ms");
+    if (place == 0 && !(isSnapshot && isPostgres)) {
       return null;
     }
     boolean mayBeFiller = false;
@@ -62,13 +68,46 @@ final class RowEvents {
         hash(key, key.value().fields().keySet(), KEY_BYTES),
         event.operation().equals("c")
             ? RowEvent.NO_ROW
-            : event.before() == null ? null : hash(event.before(), fields, ROW_BYTES),
-        event.operation().equals("d") ? RowEvent.NO_ROW : hash(event.after(), fields, ROW_BYTES),
+            : hasWholeOldRow(event) ? hashOfRow(event.before(), event) : null,
+        event.operation().equals("d") ? RowEvent.NO_ROW : hashOfRow(event.after(), event),
         isSnapshot,
-        event.sourceNumber("lsn"),
-        event.sourceNumber("txId"),
+        isPostgres,
+        place,
+        isPostgres ? event.sourceNumber("txId") : 0,
         isSnapshot ? event.sentMillis() : event.sourceNumber("ts_ms"),
         mayBeFiller && event.mayOmitLargeValues(/* changesKey= */ false));
+  }
+
+  private boolean hasWholeOldRow(ChangeEvent event) throws IOException {
+    if (event.before() == null || event.isPostgres() || event.isFromBinlog()) {
+      return event.before() != null;
+    }
+    JsonSpan row = event.before().value();
+    return fields.stream()
+        .map(row::nameInAnyCase)
+        .filter(Objects::nonNull)
+        .map(row.fields()::get)
+        .noneMatch(it -> it.isNull() || format.isPlaceholder(it));
+  }
+
+  /**
+   * Outside PostgreSQL, a snapshot's query and the log spell some values differently. Those are
+   * hashed last, and not at all in a snapshot.
+   */
+  private String hashOfRow(Payload row, ChangeEvent event) throws IOException {
+    if (event.isPostgres()) {
+      return hash(row, fields, ROW_BYTES);
+    }
+    List<String> plain = new ArrayList<>();
+    List<String> spelled = new ArrayList<>();
+    for (String field : fields) {
+      String column = row.value().nameInAnyCase(field);
+      boolean hasSpellings =
+          column != null && row.type().child(column).hasSpellings(row.value().required(column));
+      (hasSpellings ? spelled : plain).add(field);
+    }
+    return hash(row, plain, ROW_BYTES)
+        + (spelled.isEmpty() || event.operation().equals("r") ? "" : hash(row, spelled, ROW_BYTES));
   }
 
   /** A column that is missing counts as null. */

@@ -33,19 +33,24 @@ final class RowHistory {
   /**
    * A key's row.
    *
-   * @param lsn the highest of its events
+   * @param place the highest of its events
    * @param transaction that of the snapshot which gave the row
    * @param readMillis when that snapshot read it, or -1 if a change gave it
    * @param round see {@link SnapshotProof}
    */
-  private record Row(String hash, long lsn, long transaction, long readMillis, long round) {
+  private record Row(String hash, long place, long transaction, long readMillis, long round) {
     /** A snapshot may already have changes whose events follow it. Ids of transactions wrap. */
     boolean mayInclude(RowEvent event) {
-      return event.lsn() <= lsn
-          || (readMillis >= 0
-              && (transaction == 0
-                  || (int) (event.transaction() - transaction) <= 0
-                  || event.millis() <= readMillis));
+      if (event.place() <= place || (readMillis >= 0 && event.millis() <= readMillis)) {
+        return true;
+      }
+      return event.isPostgres()
+          ? readMillis >= 0 && (transaction == 0 || (int) (event.transaction() - transaction) <= 0)
+          : !hash.equals(RowEvent.NO_ROW) && event.after().startsWith(hash);
+    }
+
+    boolean isOldRowOf(RowEvent event) {
+      return event.before() == null || event.before().startsWith(hash);
     }
   }
 
@@ -101,7 +106,10 @@ final class RowHistory {
   void check(MessageChange change) {
     if (!isNew(change)) {
       return;
-    } else if (change.isSkipped || change.isAltered) {
+    } else if (change.isSkipped) {
+      skip(change);
+      return;
+    } else if (change.isAltered) {
       forget();
     }
     if (change.endsSnapshot) {
@@ -118,21 +126,23 @@ final class RowHistory {
       return;
     } else if (kept == null
         ? hasAllKeys && event.after().equals(RowEvent.NO_ROW) && event.mayBeFiller()
-        : !kept.mayInclude(event)
-            && !Objects.requireNonNullElse(event.before(), kept.hash).equals(kept.hash)) {
+        : !kept.mayInclude(event) && !kept.isOldRowOf(event)) {
       throw KafkaErrors.at(
           change.message,
           RowEvent.NO_ROW.equals(event.before())
               ? "inserts a row whose key the table already has, by its earlier events"
               : "has an old row that is not the one which the earlier events gave its key",
-          "The table or a partition lacks REPLICA IDENTITY FULL, its key is DEFERRABLE, or rows have changed without events, as by ALTER TABLE. Put the table right. Then "
+          (event.isPostgres()
+                  ? "The table or a partition lacks REPLICA IDENTITY FULL, its key is DEFERRABLE, or rows have changed without events, as by ALTER TABLE"
+                  : "The database does not log whole rows, or rows have changed without events, as by ALTER TABLE or a foreign key's cascade")
+              + ". Put the table right. Then "
               + KafkaErrors.START_FROM_TABLE);
     }
     put(
         event,
         new Row(
             event.after(),
-            Math.max(event.lsn(), kept == null ? 0 : kept.lsn),
+            Math.max(event.place(), kept == null ? 0 : kept.place),
             0,
             -1,
             proof.round()));
@@ -157,6 +167,16 @@ final class RowHistory {
 
   private boolean isNew(MessageChange change) {
     return change.message.offset() >= judged.offsetOf(change.message.partition());
+  }
+
+  /** Forgets only the row that a skipped message changes, if that is known. */
+  private void skip(MessageChange change) {
+    hasAllKeys = false;
+    if (change.startsAnew || (change.row == null && change.message.value() != null)) {
+      forget();
+    } else if (change.row != null) {
+      marks.put(Intake.LASTING + change.row.key(), "");
+    }
   }
 
   private void forget() {
@@ -185,7 +205,7 @@ final class RowHistory {
             + " "
             + row.hash
             + " "
-            + row.lsn
+            + row.place
             + " "
             + row.transaction
             + " "

@@ -17,7 +17,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * <p>A removed tombstone leaves a gap in the log, as does an overwritten value. So a read passes a
  * gap only if it lags by less than half of the topic's {@code delete.retention.ms}. Kafka keeps no
  * history of that setting, so for the time between two reads the operator must declare it. A clock
- * proves nothing, so a stop for the lag is not saved. See {@code journal/kafka-leaders.md}.
+ * proves nothing, so a stop for the lag is not saved. {@link TakenKeys} checks the outcome. See
+ * {@code journal/kafka-leaders.md}.
  */
 final class TombstoneGuard {
   /** How often a quiet topic's time is saved within its retention. */
@@ -37,6 +38,7 @@ final class TombstoneGuard {
   private final long startMillis;
   private final long startRetentionMillis;
   private final boolean mayLackStart;
+  private final boolean isCompacted;
 
   /** Whether the read depends on nothing from before it: a reload, or the filling of an input. */
   private final boolean isFresh;
@@ -91,6 +93,7 @@ final class TombstoneGuard {
     this.format = format;
     startMillis = start.millis;
     Topic.Cleanup cleanup = topic.cleanup();
+    isCompacted = cleanup.compacts();
     startRetentionMillis =
         orDeclared(cleanup.compacts() ? cleanup.tombstoneMillis() : PositionEvidence.FOREVER);
     PositionEvidence saved = PositionEvidence.in(intake.position());
@@ -152,6 +155,15 @@ final class TombstoneGuard {
    */
   boolean mayHaveOutlivedValues() {
     return hasStrays && lacksMessages;
+  }
+
+  boolean isCompacted() {
+    return isCompacted;
+  }
+
+  /** Returns whether a gap may hide the tombstone of a key from before this read. */
+  boolean trustsGaps() {
+    return !isFresh && format.takesTombstones();
   }
 
   boolean hasPassedGap() {

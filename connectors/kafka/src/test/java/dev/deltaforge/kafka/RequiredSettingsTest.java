@@ -27,6 +27,7 @@ class RequiredSettingsTest {
     "snapshot.mode,no_data,snapshot.mode=initial",
     "value.converter,,value.converter=org",
     "value.converter.replace.null.with.default,,replace.null.with.default=false",
+    "connector.class,io.debezium.connector.postgresql.PostgresConnector,unknown.datatypes=true",
     "transforms,'route, flat',ExtractNewRecordState"
   })
   void eachHarmfulSettingOrDefaultIsNamed(String name, String value, String advice) {

@@ -12,6 +12,8 @@ import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each event is a batch. JSON is written with single quotes, and a transaction's id is its LSN. */
 class RowHistoryTest {
@@ -23,6 +25,7 @@ class RowHistoryTest {
   private final Map<String, String> options =
       new HashMap<>(Map.of("format", "debezium", "settings", RequiredSettingsTest.SOUND));
   private final Map<String, String> saved = new HashMap<>();
+  private String connector = "postgresql";
   private String type = "int64";
   private String snapshot = "true";
   private boolean isNullable;
@@ -167,13 +170,89 @@ class RowHistoryTest {
     send("c", 1, 1, null, "'a':1,'n':1,'b':1");
   }
 
+  @Test
+  void aColumnMayNotReturnToAnEarlierType() {
+    send("c", 1, 1, null, "'n':1");
+    type = "int32";
+    options.put("altered", "0:1");
+    send("c", 2, 2, null, "'n':1");
+    type = "int64";
+    assertThatThrownBy(() -> send("c", 3, 3, null, "'n':1"))
+        .hasMessageContaining("altered=0:1,0:2");
+  }
+
+  @Test
+  void aSkippedMessageHidesNoChangeOfColumnsOrOfOtherRows() {
+    send("c", 1, 1, null, "'n':1");
+    options.put("skip", "0:1");
+    send("c", 2, 2, null, "'n':'bad'");
+    assertThatThrownBy(() -> send("u", 3, 1, "'n':100", "'n':2")).hasMessageContaining(OLD_ROW);
+    type = "int32";
+    assertThatThrownBy(() -> send("c", 3, 3, null, "'n':1")).hasMessageContaining("altered=0:2");
+
+    options.put("skip", "0:0-2");
+    send("c", 3, 3, null, "'n':1");
+    send("u", 4, 1, "'n':100", "'n':2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mysql", "mariadb", "sqlserver", "oracle"})
+  void anotherDatabasesOldRowsAreCheckedByTheirTimes(String database) {
+    connector = database;
+    send("r", 10, 1, null, "'n':2");
+    assertThatThrownBy(() -> send("u", 11, 1, "'n':200", "'n':3")).hasMessageContaining(OLD_ROW);
+    send("u", 9, 1, "'n':0", "'n':1");
+    send("u", 11, 1, "'n':1", "'n':2");
+    for (int again = 0; again < 2; again++) {
+      send("u", 12, 1, "'n':2", "'n':3");
+      send("u", 12, 1, "'n':3", "'n':4");
+    }
+    assertThatThrownBy(() -> send("c", 13, 1, null, "'n':5")).hasMessageContaining("already has");
+    send("d", 13, 1, "'n':4", null);
+  }
+
+  @Test
+  void onlyABinaryLogsOldNullIsEvidence() {
+    connector = "mysql";
+    send("c", 1, 1, null, "'n':1");
+    assertThatThrownBy(() -> send("d", 2, 1, "'n':null", null)).hasMessageContaining(OLD_ROW);
+    connector = "sqlserver";
+    send("d", 2, 1, "'n':null", null);
+  }
+
+  @Test
+  void aSnapshotMaySpellAFloatOtherwiseThanTheLog() {
+    connector = "mysql";
+    type = "double";
+    send("r", 1, 1, null, "'n':1.23457");
+    send("u", 2, 1, "'n':1.2345678", "'n':2.5");
+    assertThatThrownBy(() -> send("d", 3, 1, "'n':250.0", null)).hasMessageContaining(OLD_ROW);
+  }
+
+  @Test
+  void theNameOfAnInnerArrayIsNoValue() {
+    assertThatThrownBy(() -> send("c", 1, 1, null, "'n':['[Ljava.lang.String;@5e9f23b4']"))
+        .hasMessageContainingAll("several dimensions", "skip=0:0");
+  }
+
   private void send(String op, long lsn, long id, String before, String after) {
+    boolean isPostgres = connector.equals("postgresql");
     String value =
         """
         {'schema':{'type':'struct','fields':[{'field':'after','type':'struct','fields':[{'field':'n','type':'%s'}]},
           {'field':'before','type':'struct','fields':[{'field':'n','type':'%1$s','optional':%7$s}]}]},
-         'payload':{'op':'%s','before':%s,'after':%s,'source':{'connector':'postgresql','lsn':%d,'txId':%5$d,'ts_ms':1,'snapshot':'%s'}}}"""
-            .formatted(type, op, rowOf(id, before), rowOf(id, after), lsn, snapshot, isNullable);
+         'payload':{'op':'%s','before':%s,'after':%s,'ts_ms':%9$d,'source':{'connector':'%8$s','lsn':%d,'txId':%5$d,'ts_ms':%10$d,'snapshot':'%s'}}}"""
+            .formatted(
+                type,
+                op,
+                rowOf(id, before),
+                rowOf(id, after),
+                lsn,
+                snapshot,
+                isNullable,
+                connector,
+                isPostgres ? 0 : lsn,
+                isPostgres ? 1 : lsn);
     var message =
         new ConsumerRecord<>(
             "t", 0, offset, ("" + id).getBytes(UTF_8), value.replace('\'', '"').getBytes(UTF_8));

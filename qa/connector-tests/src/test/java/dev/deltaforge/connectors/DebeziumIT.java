@@ -444,6 +444,25 @@ class DebeziumIT {
   void theRowsOfADroppedPartitionLeaveTheInput(
       @TempDir Path databaseHome, @TempDir Path kafkaHome, @TempDir Path connectHome)
       throws Exception {
+    compareAfter("DROP TABLE one", databaseHome, kafkaHome, connectHome);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PostgreSQL logs no row that an ALTER TABLE rewrites",
+      withExceptions = AssertionError.class)
+  void aRewrittenValueReachesTheInput(
+      @TempDir Path databaseHome, @TempDir Path kafkaHome, @TempDir Path connectHome)
+      throws Exception {
+    compareAfter(
+        "ALTER TABLE items ALTER n TYPE bigint USING n * 100",
+        databaseHome,
+        kafkaHome,
+        connectHome);
+  }
+
+  private void compareAfter(String statement, Path databaseHome, Path kafkaHome, Path connectHome)
+      throws Exception {
     try (var postgres = new PostgresServer(databaseHome);
         var broker = new KafkaBroker(kafkaHome);
         var store = new Library(folder);
@@ -469,7 +488,7 @@ class DebeziumIT {
           "publication.autocreate.mode=filtered",
           "publish.via.partition.root=true");
       syncAt(1);
-      database.sql("DROP TABLE one; INSERT INTO items VALUES (2, 2, 'new')");
+      database.sql(statement + "; INSERT INTO items VALUES (2, 2, 'new')");
       syncAt(2);
       library.service.run(Mode.AUTO, status -> {});
       assertThat(library.export().get("items")).isEqualTo(database.rows("(SELECT * FROM items)"));

@@ -12,6 +12,7 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.protocol.SyncRequest.Consent;
+import dev.deltaforge.protocol.json.Json;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.SourceMove;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -374,29 +376,79 @@ class KafkaSourceIT {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the source trusts the declared retention",
-      withExceptions = AssertionError.class)
-  void aRetentionThatWasBelowTheDeclaredOneHidesNoTombstone() throws Exception {
-    hideATombstone("own");
+  @ParameterizedTest
+  @ValueSource(strings = {"own", "shared"})
+  void aRetentionThatWasBelowTheDeclaredOneHidesNoTombstone(String key) throws Exception {
+    hideATombstone(key);
     declareRetention(604800000);
-    stops("tombstones");
+    stops("tombstones of 1 keys", "--reload");
+    if (key.equals("own")) {
+      assertThat(synced(Resume.RELOAD)).isEqualTo("a=1");
+      overwriteUntilCompacted(0, "a", book("a", "2"));
+      assertThat(synced(Resume.NONE)).isEqualTo("a=2");
+    }
+  }
+
+  @Test
+  void keysThatWereDeletedOrHaveExpiredAreNoMissedTombstones() throws Exception {
+    followCompacted(604800000);
+    declareRetention(604800000);
+    for (String id : List.of("expired", "gone", "going")) {
+      put(0, id, "1");
+    }
+    synced(Resume.NONE);
+    send(0, "gone", null);
+    synced(Resume.NONE);
+    kafka.configure(topic, "cleanup.policy", "compact,delete");
+    expire(0, 4);
+    send(0, "going", null);
+    overwriteUntilCompacted(0, "a", book("a", "1"));
+    assertThat(synced(Resume.NONE)).isEqualTo("a=1 expired=1");
+  }
+
+  @Test
+  void aSalvagedSourceUndoesNoLaterBatch(@TempDir Path other) throws Exception {
+    library.deployBooksOf("String id, String text");
+    put(0, "a", "1");
+    synced(Resume.NONE);
+    Path store = libraryFolder.resolve("store");
+    Path backup = other.resolve("backup");
+    Shell.run("../../deltaforge", "backup", store, backup);
+    put(0, "b", "1");
+    synced(Resume.NONE);
+    library.publish("b", "corrected");
+    put(0, "c", "1");
+    library.syncSource("in", null);
+    library.close();
+    try (var uploads = Files.walk(store.resolve("uploads"))) {
+      uploads.filter(Files::isRegularFile).forEach(it -> it.toFile().delete());
+    }
+
+    Path out = other.resolve("out");
+    Shell.run(
+        "../../deltaforge",
+        "restore",
+        backup,
+        other.resolve("store"),
+        "--catch-up-from",
+        store,
+        "--take-over",
+        "--salvage",
+        out);
+    for (var step : Json.WIRE.mapper().readTree(out.resolve("resend.json").toFile()).get("steps")) {
+      List<String> words = new ArrayList<>(List.of("../../deltaforge"));
+      step.get("command").forEach(it -> words.add(it.asText()));
+      Shell.run(words.toArray());
+    }
+
+    library = new Library(other);
+    library.deployBooksOf("String id, String text");
+    assertThat(synced(Resume.NONE)).isEqualTo("a=1 b=corrected c=1");
   }
 
   @Test
   @ExpectedToFail(
-      value = "the source trusts the declared retention",
-      withExceptions = AssertionError.class)
-  void aRetentionThatWasBelowTheDeclaredOneHidesNoTombstoneOfASharedInput() throws Exception {
-    hideATombstone("shared");
-    declareRetention(604800000);
-    stops("tombstones");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the source trusts the declared retention",
+      value = "the topic equals one in which that key never had a message",
       withExceptions = AssertionError.class)
   void aRetentionThatWasBelowTheDeclaredOneHidesNoTombstoneOfAKeyFromElsewhere() throws Exception {
     hideATombstone("from elsewhere");
