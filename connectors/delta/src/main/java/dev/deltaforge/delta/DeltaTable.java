@@ -170,8 +170,8 @@ final class DeltaTable implements LakeTable {
     }
 
     @Override
-    public List<?> identity() {
-      return List.of(file.size(), modifiedMillis);
+    public boolean isSameAs(DataFile other) {
+      return file.equals(other.file()) && modifiedMillis == ((Added) other).modifiedMillis;
     }
 
     @Override

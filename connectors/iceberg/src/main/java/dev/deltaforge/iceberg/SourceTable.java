@@ -8,7 +8,6 @@ import dev.deltaforge.formats.convert.TableColumns.Naming;
 import dev.deltaforge.formats.source.TableFile;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +30,7 @@ final class SourceTable implements LakeTable {
   private final TableMetadata metadata;
   private final TableFolder folder;
   private final SourceFiles files;
+  private final FileOrigins origins;
 
   /** By a cherry-pick's sequence number, the lesser one of the commit whose files it adds again. */
   private final Map<Long, Long> pickedFrom = new HashMap<>();
@@ -45,6 +45,7 @@ final class SourceTable implements LakeTable {
     this.metadata = metadata;
     this.folder = folder;
     files = new SourceFiles(metadata);
+    origins = new FileOrigins(metadata, folder);
     for (Snapshot pick : metadata.snapshots()) {
       Optional.ofNullable(pick.summary())
           .map(it -> it.get(SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP))
@@ -94,7 +95,7 @@ final class SourceTable implements LakeTable {
     List<DataFile> all = new ArrayList<>();
     try (var tasks = scan.planFiles()) {
       for (FileScanTask task : tasks) {
-        all.add(new Planned(task));
+        all.add(new Planned(task, metadata.snapshot(Long.parseLong(snapshot))));
       }
     }
     return Optional.of(all);
@@ -102,8 +103,10 @@ final class SourceTable implements LakeTable {
 
   private final class Planned implements DataFile {
     private final FileScanTask task;
+    private final Snapshot snapshot;
 
-    Planned(FileScanTask task) {
+    Planned(FileScanTask task, Snapshot snapshot) {
+      this.snapshot = snapshot;
       this.task = task;
     }
 
@@ -113,13 +116,27 @@ final class SourceTable implements LakeTable {
     }
 
     @Override
-    public List<?> identity() {
-      var file = task.file();
-      Long sequence = file.dataSequenceNumber();
+    public boolean isSameAs(DataFile other) throws IOException {
+      Planned that = (Planned) other;
+      var own = task.file();
+      var its = that.task.file();
+      if (own.fileSizeInBytes() != its.fileSizeInBytes()
+          || own.recordCount() != its.recordCount()
+          || sequence() != that.sequence()) {
+        return false;
+      }
+      // Format 1 has no sequence numbers.
+      return sequence() != 0
+          || own.manifestLocation().equals(its.manifestLocation())
+          || origins.of(own, snapshot) == origins.of(its, that.snapshot);
+    }
+
+    private long sequence() {
+      long sequence = task.file().dataSequenceNumber();
       while (pickedFrom.containsKey(sequence)) {
         sequence = pickedFrom.get(sequence);
       }
-      return Arrays.asList(file.fileSizeInBytes(), file.recordCount(), sequence);
+      return sequence;
     }
 
     /** One Puffin file may hold many deletion vectors. */

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IcebergSourceIT extends LakeSourceContract {
   @Override
@@ -106,20 +108,9 @@ class IcebergSourceIT extends LakeSourceContract {
     assertThat(synced(Resume.NONE)).hasToString("[{\"id\":1,\"text\":\"a\"}]");
   }
 
-  @Test
-  void anotherFileAtAnOldPathNeedsAReload() throws IOException {
-    replaceAFileInFormat(2);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "format 1 has no sequence numbers to tell equally large files apart",
-      withExceptions = AssertionError.class)
-  void soDoesOneInFormat1() throws IOException {
-    replaceAFileInFormat(1);
-  }
-
-  private void replaceAFileInFormat(int version) throws IOException {
+  @ParameterizedTest
+  @CsvSource({"1,true", "2,true", "2,false"})
+  void anotherFileAtAnOldPathNeedsAReload(int version, boolean isImported) throws IOException {
     sql(
         "CREATE TABLE $t (id bigint, text string) USING iceberg TBLPROPERTIES ('format-version'='%d')"
             .formatted(version));
@@ -136,16 +127,42 @@ class IcebergSourceIT extends LakeSourceContract {
       // A page's checksum has no fixed length.
       export(++id + "L id, 'a' text", file);
     } while (Files.size(file) != size);
-    sql(addFiles);
+    sql(isImported ? addFiles : "INSERT INTO $t VALUES (0, 'b')");
 
-    assertStops("has another file at");
+    assertStops("another file at");
 
     assertThat(synced(Resume.RELOAD)).isEqualTo(sql("SELECT * FROM $t")).hasSize(1);
   }
 
   @Test
-  void aCherryPickedFileIsTheSameFile() throws IOException {
-    notes("(1, 'a')");
+  void inFormat1AFileStaysItselfThroughRewritesOfManifestsAndAnUpgrade() throws IOException {
+    sql(
+        """
+        CREATE TABLE $t (id bigint, text string) USING iceberg
+        TBLPROPERTIES ('format-version'='1', 'commit.manifest.min-count-to-merge'='3')""");
+    follow(Note.class, "id");
+    for (int id = 0; id < 12; id++) {
+      sql("INSERT INTO $t VALUES (%d, 'a')".formatted(id));
+      switch (id % 4) {
+        case 1 -> sql("DELETE FROM $t WHERE id = " + (id - 1));
+        case 2 -> sql("CALL folder.system.rewrite_manifests('$t')");
+        default -> {}
+      }
+      if (id == 8) {
+        sql("ALTER TABLE $t SET TBLPROPERTIES ('format-version'='2')");
+      }
+      compare("*");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aCherryPickedFileIsTheSameFile(int version) throws IOException {
+    sql(
+        "CREATE TABLE $t (id bigint, text string) USING iceberg TBLPROPERTIES ('format-version'='%d')"
+            .formatted(version));
+    follow(Note.class, "id");
+    sql("INSERT INTO $t VALUES (1, 'a')");
     sql("INSERT INTO $t VALUES (2, 'wrong')");
     sql("INSERT INTO $t VALUES (3, 'c')");
     compare("*");

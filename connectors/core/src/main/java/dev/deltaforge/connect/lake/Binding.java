@@ -1,5 +1,6 @@
 package dev.deltaforge.connect.lake;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.connect.lake.LakeTable.DataFile;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +31,7 @@ final class Binding {
   private final Map<Integer, String> names = new TreeMap<>();
   private final List<LakeColumn> columns = new ArrayList<>();
   private final List<LakeColumn> key = new ArrayList<>();
+  private final Map<String, String> keyDigests = new HashMap<>();
 
   Binding(LakeTable table, Input<?> input, Shape.Struct fields) {
     this.input = input;
@@ -95,12 +98,14 @@ final class Binding {
 
   void forEachKey(DataFile file, BitSet rows, ObjIntConsumer<List<String>> visitor)
       throws IOException {
+    var digest = Hashing.xxh3_64().hashStream();
     try (var channel = file.file().open()) {
       ParquetCells.forEach(
           channel,
           keyOf(file),
           key.stream().map(it -> new Shape.Field(names.get(it.id()), it.scalar())).toList(),
           (cells, position) -> {
+            cells.forEach(it -> digest.putNullable(it, (text, sink) -> sink.putString(text)));
             if (rows.get(position)) {
               visitor.accept(cells, position);
             }
@@ -108,6 +113,15 @@ final class Binding {
     } catch (IOException e) {
       throw new IOException(file.file().name() + " cannot be read: " + e.getMessage(), e);
     }
+    keyDigests.put(file.file().name(), HexFormat.of().toHexDigits(digest.getAsLong()));
+  }
+
+  /** Covers the deleted rows too. It costs nothing once the file's keys have been visited. */
+  String digestOfKeys(DataFile file) throws IOException {
+    if (!keyDigests.containsKey(file.file().name())) {
+      forEachKey(file, new BitSet(), (cells, position) -> {});
+    }
+    return keyDigests.get(file.file().name());
   }
 
   private TableColumns keyOf(DataFile file) {

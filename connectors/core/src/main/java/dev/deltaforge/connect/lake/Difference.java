@@ -36,7 +36,7 @@ record Difference(List<Rows> removed, List<Rows> added) {
       DataFile old = left.remove(now.file().name());
       if (old == null) {
         add(difference.added, now, now.liveRows(), new BitSet());
-      } else if (!old.identity().equals(now.identity())) {
+      } else if (!old.isSameAs(now)) {
         throw intake.mismatch("the table has another file at " + now.file().name());
       } else if (!old.deletes().equals(now.deletes())) {
         BitSet was = old.liveRows();

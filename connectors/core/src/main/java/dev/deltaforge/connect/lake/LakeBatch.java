@@ -64,6 +64,7 @@ public final class LakeBatch {
     List<DataFile> after = table.filesOf(table.snapshot(), binding.key()).orElseThrow();
     Difference change = Difference.between(before, after, intake);
     List<Difference.Rows> gone = new UniqueKeys(binding, after, change).checkAndFindGone();
+    Map<String, String> marks = FileKeys.marksOf(change, after, binding, intake);
 
     // A row that has only moved gets no delete, which would end its quarantine.
     List<FileSource> files = new ArrayList<>();
@@ -80,7 +81,7 @@ public final class LakeBatch {
             MAPPING, mapping,
             KEY_MAPPING, keyMapping,
             SCHEMA, Integer.toString(schema));
-    SourceBatch batch = SourceBatch.ofFiles(to, files, checksums -> Map.of());
+    SourceBatch batch = SourceBatch.ofFiles(to, files, checksums -> marks);
     intake.accept(intake.reloads() ? batch.asSnapshot() : batch);
   }
 

@@ -32,8 +32,8 @@ public interface LakeTable {
   interface DataFile {
     TableFile file();
 
-    /** Returns what the table says of it that another file at its path is unlikely to share. */
-    List<?> identity();
+    /** Returns false if the table shows that another snapshot's file at its path is another. */
+    boolean isSameAs(DataFile other) throws IOException;
 
     /** Returns names for its deletes. Two snapshots with equal names have the same rows of it. */
     List<String> deletes();
