@@ -51,3 +51,14 @@ SELECT id, FLOOR(EXTRACT(EPOCH FROM ts) / 3600) % 24, MOD(amount / 3, 0.1), ROUN
 SELECT city, SUM(cents) / 60 % 60, SUM(cents) % 60, AVG(qty) % 2 FROM orders GROUP BY city
 SELECT id, (SUM(id + 1799107200123456789) / COUNT(*))::BIGINT % 1000, (SUM(id + 1799107200123456789) / 1)::DECIMAL(25, 2)::TEXT FROM orders GROUP BY id
 SELECT id, (FLOOR(id) / 2)::INT, (-id / 2.0)::INT, (id / 8.0)::DECIMAL(9, 2) FROM orders
+SELECT id, CASE WHEN qty > 1000 THEN (SELECT MAX(9 / staff) FROM shops) END FROM orders
+SELECT id, CASE WHEN qty > 0 THEN (SELECT SUM(9 / (staff + 1000)) FROM shops) END FROM orders
+SELECT id, CASE WHEN qty > 1000 THEN EXISTS (SELECT 1 FROM customers WHERE name::BIGINT = id) END FROM orders
+SELECT id, CASE WHEN qty > 1000 THEN qty IN (SELECT 9 / staff FROM shops) ELSE qty IN (SELECT 2000 / (staff + 1000) FROM shops) END FROM orders
+SELECT id, CASE WHEN qty > 1000 THEN (SELECT COUNT(*) FROM shops JOIN customers ON customer = 9 / staff) END FROM orders
+SELECT id, CASE WHEN qty > 0 THEN (SELECT COUNT(age) FROM shops LEFT JOIN customers ON customer = 2000 / (staff + 1000)) END FROM orders
+SELECT id, CASE WHEN qty > 0 THEN (SELECT MAX(n) FROM (SELECT 2000 / (COUNT(*) + 1) AS n FROM shops s WHERE s.city = orders.city GROUP BY staff) x) END FROM orders
+SELECT id, CASE WHEN qty > 1000 THEN (SELECT MAX((SELECT MIN(9 / o.qty) FROM orders o WHERE o.city = s.city)) FROM shops s) END FROM orders
+SELECT id, (SELECT MAX(CASE WHEN qty <> 0 THEN (SELECT MAX(age) FROM customers WHERE customer = 9 / qty) END + staff) FROM shops) FROM orders
+SELECT id, (SELECT COUNT(*) FROM shops WHERE CASE WHEN qty <> 0 THEN 9 / qty IN (SELECT customer FROM customers) END) FROM orders
+SELECT o.id, staff FROM orders o LEFT JOIN shops s ON s.id = o.id AND CASE WHEN qty <> 0 THEN (SELECT COUNT(*) FROM customers WHERE customer = 9 / qty) END > 0

@@ -65,7 +65,8 @@ final class Aggregates {
   /** Gives each outer row the aggregates of the rows that a subquery has for it. */
   Plan attach(Plan outer, Plan subquery, List<Expr> guards) {
     List<Expr> folded = columns.keySet().stream().map(Measure::value).toList();
-    if (!Collections.disjoint(Expr.columnsOf(folded), outer.columns())) {
+    if (!Collections.disjoint(
+        Expr.columnsOf(folded), Relation.concat(outer.columns(), Exprs.gatesIn(guards)))) {
       return Planner.correlate(
           Kind.LEFT, outer, groupBy(new Relation(subquery, List.of())).plan(), guards);
     }

@@ -9,6 +9,7 @@ import dev.deltaforge.sql.Plan.Measure;
 import dev.deltaforge.sql.Plan.Union;
 import dev.deltaforge.sql.Plan.Window;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,6 +29,7 @@ final class Correlation {
 
   private final Plan outer;
   private final Set<Column> outerColumns;
+  private final Map<Column, Expr> openGates = new HashMap<>();
   private List<Column> used;
   private Relation domain;
 
@@ -37,14 +39,18 @@ final class Correlation {
   /** Rows, and their own copies of the outer columns. */
   private record Bound(Plan plan, Map<Column, Expr> copies) {}
 
-  private Correlation(Plan outer) {
+  private Correlation(Plan outer, List<Expr> gates) {
     this.outer = outer;
     outerColumns = outer.columns();
+    outerColumns.addAll(Expr.columnsOf(gates));
+    Expr.columnsOf(gates).forEach(it -> openGates.put(it, Expr.TRUE));
   }
 
   /** Nothing is computed from an outer row for which a guard does not hold, since it may fail. */
   static Side remove(Plan outer, Plan subquery, List<Expr> guards) {
-    return new Correlation(outer).remove(subquery, Exprs.all(Expr.Form.AND, guards));
+    List<Expr> gates = Exprs.gatesIn(guards);
+    List<Expr> conditions = guards.stream().filter(it -> !gates.contains(it)).toList();
+    return new Correlation(outer, gates).remove(subquery, Exprs.all(Expr.Form.AND, conditions));
   }
 
   private Side remove(Plan subquery, Expr guard) {
@@ -60,17 +66,21 @@ final class Correlation {
         outerColumns.containsAll(guard.columns())
             || Exprs.sides(keys, 0).stream().noneMatch(Exprs::mayFail);
     if (freeIn(plain).isEmpty() && keysSuffice) {
-      return new Side(plain, keys.stream().map(it -> guarded(it, guard)).toList());
+      return new Side(plain, keys.stream().map(it -> guarded(it.with(openGates), guard)).toList());
     }
     used = List.copyOf(freeIn(subquery));
     domain =
         Aggregates.distinct(
             new Relation(
                 Filters.above(outer, guard.equals(Expr.TRUE) ? List.of() : List.of(guard)),
-                List.copyOf(used)));
+                Expr.with(used, openGates)));
     Bound rows = bind(subquery);
     return new Side(
-        rows.plan, used.stream().map(it -> Exprs.same(it, rows.copies.get(it))).toList());
+        rows.plan,
+        used.stream()
+            .filter(it -> !openGates.containsKey(it))
+            .map(it -> Exprs.same(it, rows.copies.get(it)))
+            .toList());
   }
 
   private static Expr guarded(Expr key, Expr guard) {

@@ -17,8 +17,24 @@ sealed interface Expr {
   final class Column implements Expr {
     private final Type type;
 
+    /** See {@link #gate}. */
+    final boolean isGate;
+
     Column(Type type) {
+      this(type, false);
+    }
+
+    private Column(Type type, boolean isGate) {
       this.type = type;
+      this.isGate = isGate;
+    }
+
+    /**
+     * Returns a made-up column of an outer query, which is true, but exists only for the rows that
+     * pass a subquery's guards. So what uses it is computed only for those.
+     */
+    static Column gate() {
+      return new Column(Type.BOOLEAN, true);
     }
 
     @Override

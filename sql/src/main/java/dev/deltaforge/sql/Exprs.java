@@ -10,12 +10,20 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.commons.text.StringEscapeUtils;
 
 /** Makes the expressions that the planner itself needs, and converts their operands. */
 final class Exprs {
   private static final String EQUAL = "Values.equal($0, $1)";
   private static final String NOT = "!$0";
+
+  /** The functions that are undefined for ordinary values, and not only for huge ones. */
+  private static final Pattern PARTIAL =
+      Pattern.compile("Numbers\\.(defined|fit)|\\.parse|Pattern\\.compile|Texts\\.like");
+
+  private static final Pattern DIVISION =
+      Pattern.compile("Numbers\\.(divide|divisor|remainder|quotient)");
 
   private Exprs() {}
 
@@ -161,6 +169,31 @@ final class Exprs {
             || call.template().startsWith("Values.");
     return !value.columns().isEmpty()
         && (!isSafe || value.operands().stream().anyMatch(Exprs::mayFail));
+  }
+
+  /** Returns whether it can fail on a row otherwise than by an overflow. */
+  static boolean isPartial(Expr value) {
+    if (value.columns().isEmpty()) {
+      return false;
+    }
+    return (value instanceof Call call
+            && (DIVISION.matcher(call.template()).find()
+                ? !call.operands().get(1).columns().isEmpty()
+                : PARTIAL.matcher(call.template()).find()))
+        || value.operands().stream().anyMatch(Exprs::isPartial);
+  }
+
+  /** Returns the gates among some guards. */
+  static List<Expr> gatesIn(List<Expr> guards) {
+    return guards.stream().filter(it -> it instanceof Expr.Column own && own.isGate).toList();
+  }
+
+  /** Has a value that {@link #isPartial} computed only behind the gates. */
+  static Expr behind(List<Expr> gates, Expr value) {
+    if (gates.isEmpty() || !isPartial(value) || value.columns().containsAll(gates)) {
+      return value;
+    }
+    return when(all(Form.AND, gates), value, nullOf(value.type()));
   }
 
   /** A text takes the type of what it meets, as in {@code day > '2027-01-31'}. */

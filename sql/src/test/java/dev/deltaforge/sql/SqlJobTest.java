@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job of SQL through deployments, and on rows that it cannot take. */
 class SqlJobTest {
@@ -244,6 +243,34 @@ class SqlJobTest {
   }
 
   @Test
+  void soDoesOneThatMayHaveNarrowedADecimalButNoFirstJob() throws IOException {
+    String sql = SALES + "CREATE MATERIALIZED VIEW v AS SELECT id, price FROM sales";
+    store.deploy(asOfTheEarlierRelease(sql, "wide"));
+    store.submit("sales", TWO_SALES);
+    store.run(Mode.AUTO);
+    String narrow = sql.replace("(5, 2)", "(3, 1)");
+    store.deploy(asOfTheEarlierRelease(narrow, "narrow"));
+    store.run(Mode.AUTO);
+    store.submit("sales", "{\"id\":3,\"shop\":\"Lima\"}");
+
+    assertThatThrownBy(() -> store.run(Mode.AUTO)).hasMessageContainingAll("DECIMAL", "--sql");
+
+    store.deploy(narrow);
+    store.run(Mode.AUTO);
+    assertThat(store.lines("v")).hasSize(3);
+  }
+
+  private Deployer asOfTheEarlierRelease(String sql, String name) throws IOException {
+    Path jar = folder.resolve(name + ".jar");
+    new CalciteCompiler()
+        .compile(Files.writeString(folder.resolve("job.sql"), sql), Optional.empty(), jar);
+    try (var files = FileSystems.newFileSystem(jar)) {
+      Files.delete(files.getPath(SqlCompiler.MARK));
+    }
+    return new Deployer(SqlCompiler.JOB, JobSpec.of(List.of(jar), Map.of()));
+  }
+
+  @Test
   void whatHasNoValueFailsTheRunUntilTheRowsAreCorrected() throws IOException {
     store.deploy(
         SALES
@@ -300,9 +327,6 @@ class SqlJobTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a subquery computes its own rows, even if no outer row needs them",
-      withExceptions = AssertionError.class)
   void aCaseGuardsWhatASubqueryComputesOfItsOwnRows() throws IOException {
     store.deploy(
         Comparison.TABLES
@@ -315,9 +339,6 @@ class SqlJobTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a guard covers only what a subquery computes from the nearest outer query",
-      withExceptions = AssertionError.class)
   void aCaseGuardsASubqueryInAnOuterJoinsCondition() throws IOException {
     store.deploy(
         Comparison.TABLES

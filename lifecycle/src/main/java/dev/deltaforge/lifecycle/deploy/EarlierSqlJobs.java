@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.deploy;
 
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
@@ -41,7 +42,9 @@ public final class EarlierSqlJobs {
     JarFile jar = jars.isEmpty() ? null : jars.get(jars.size() - 1);
     if (jar != null && jar.getEntry(SqlCompiler.MARK) == null) {
       Optional<String> doubt =
-          DOUBTS.computeIfAbsent(job.identity(), it -> doubtIn(jar, job.graph()));
+          DOUBTS
+              .computeIfAbsent(job.identity(), it -> doubtIn(jar, job.graph()))
+              .or(() -> narrowingIn(jar, start));
       if (doubt.isPresent()) {
         throw new UnfitJobException(
             """
@@ -52,6 +55,23 @@ public final class EarlierSqlJobs {
       }
     }
     return rest.apply(start);
+  }
+
+  /** That compiler did not check kept records against a DECIMAL, which a later job may narrow. */
+  private static Optional<String> narrowingIn(JarFile jar, Start start) {
+    return start.job().graph().inputs().stream()
+        .filter(it -> it.shape().holds(Shape.Scalar.DECIMAL))
+        .map(Input::name)
+        .filter(it -> jar.getEntry("generated/Sql_" + it + ".java") != null)
+        .findFirst()
+        .filter(
+            table ->
+                Deployment.of(start.store()).stream()
+                    .flatMap(it -> it.andEarlier().stream())
+                    .anyMatch(it -> it.rollout().phase() == DeploymentReport.Phase.RETIRED))
+        .map(
+            "The table %s may keep values of an earlier job that its DECIMALs cannot hold"
+                ::formatted);
   }
 
   private static Optional<String> doubtIn(JarFile jar, Graph job) {
