@@ -52,6 +52,7 @@ final class IcebergSink implements Sink {
   private static final String CHECKPOINT = "deltaforge.checkpoint";
   private static final String TABLES = "deltaforge.tables";
   private static final String COMMITTED = "deltaforge.committed-step";
+  private static final String NONE = "none";
 
   private static final int STEPS_BETWEEN_SWEEPS = 16;
 
@@ -139,13 +140,13 @@ final class IcebergSink implements Sink {
             TABLES,
             String.join(" ", tables),
             COMMITTED,
-            note(COMMITTED).orElse("none")));
+            note(COMMITTED).orElse(NONE)));
     for (SinkTable table : step.tables()) {
       if (step.loads(table)) {
         prepare(nameOf(table), Schemas.of(table.shape(), 0));
       }
       if (followsAFailure) {
-        sweeperOf(nameOf(table)).deleteUnfinished(step.number());
+        sweeperOf(nameOf(table)).deleteUnfinished(committedStep(), step.number());
       }
     }
   }
@@ -364,6 +365,13 @@ final class IcebergSink implements Sink {
 
   private Optional<String> note(String key) {
     return find(checkpointTable).flatMap(it -> Draft.summary(it, key));
+  }
+
+  private long committedStep() {
+    return note(COMMITTED)
+        .filter(it -> !it.equals(NONE))
+        .map(it -> Long.parseLong(it.split(" ", 2)[0]))
+        .orElse(0L);
   }
 
   private Set<String> notedTables() {

@@ -26,9 +26,12 @@ import org.apache.iceberg.TableMetadata;
  * process that sweeps by outdated metadata does no harm.
  */
 record Sweeper(TableMetadata table, TableFolder folder) {
-  /** Deletes the files of the steps that began since the table's last one, and before this one. */
-  void deleteUnfinished(long step) {
-    long last = Draft.lastStepOf(table);
+  /**
+   * Deletes the files of the steps that began since the last committed one, and before this one.
+   * The table may be a catalog's stale answer, so {@code committed} comes from the checkpoint.
+   */
+  void deleteUnfinished(long committed, long step) {
+    long last = Math.max(committed, Draft.lastStepOf(table));
     folder.storage().delete(filesOf(it -> last < it && it < step).toList());
   }
 

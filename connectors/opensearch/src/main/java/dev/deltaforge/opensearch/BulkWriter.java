@@ -2,6 +2,7 @@ package dev.deltaforge.opensearch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.SinkRow;
 import dev.deltaforge.connect.sink.SinkTable;
@@ -15,7 +16,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import java.util.Set;
 
 /**
  * Sends rows in bulk requests. It learns the revision of each key's document, checks that its step
@@ -29,11 +30,13 @@ final class BulkWriter implements Sink.Writer {
   private static final int MOST_TRIES = 10;
   private static final long FIRST_PAUSE_MILLIS = 100;
   private static final int BYTES_OF_AN_ACTION = 64;
+  private static final Set<Shape> ALWAYS_PLAIN =
+      Set.of(Shape.Scalar.STRING, Shape.Scalar.LONG, Shape.Scalar.INT, Shape.Scalar.UUID);
 
   private final Documents documents;
   private final Permit permit;
   private final Step step;
-  private final boolean hasPlainId;
+  private final boolean hasOneKeyField;
 
   /** The sources that are yet to be written, by id. That of a deleted key is null. */
   private final Map<String, byte[]> waiting = new LinkedHashMap<>();
@@ -44,8 +47,18 @@ final class BulkWriter implements Sink.Writer {
     this.documents = documents;
     this.permit = permit;
     this.step = step;
-    hasPlainId =
-        table.keyFields() == 1 && !SinkTable.isOptional(table.shape().fields().get(0).shape());
+    hasOneKeyField = table.keyFields() == 1;
+  }
+
+  /** Returns whether release 0.4.0 gave a table's documents other ids, which were JSON arrays. */
+  static boolean hadOtherIds(SinkTable table) {
+    if (table.keyFields() != 1) {
+      return false;
+    }
+    Shape field = table.shape().fields().get(0).shape();
+    Shape type = SinkTable.typeOf(field);
+    return SinkTable.isOptional(field)
+        || !(type instanceof Shape.Choice || ALWAYS_PLAIN.contains(type));
   }
 
   @Override
@@ -74,18 +87,22 @@ final class BulkWriter implements Sink.Writer {
   }
 
   private String idOf(SinkRow row) throws IOException, NoSuchAlgorithmException {
-    Object only = hasPlainId ? row.get(0) : null;
+    Object only = hasOneKeyField ? row.get(0) : null;
     String id =
-        only instanceof String
-                || only instanceof Long
-                || only instanceof Integer
-                || only instanceof UUID
-            ? only.toString()
-            : row.keyJson();
+        only == null ? row.keyJson() : only instanceof String text ? text : unquoted(row.json(0));
     byte[] bytes = id.getBytes(UTF_8);
-    return bytes.length == 0 || bytes.length > LONGEST_ID_BYTES || id.startsWith(HASHED)
+    // An absent value must not have the id of any text.
+    return bytes.length == 0
+            || bytes.length > LONGEST_ID_BYTES
+            || id.startsWith(HASHED)
+            || (hasOneKeyField && only == null)
         ? HASHED + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes))
         : id;
+  }
+
+  /** Only a text's JSON has escapes. */
+  private static String unquoted(String json) {
+    return json.startsWith("\"") ? json.substring(1, json.length() - 1) : json;
   }
 
   private void flush() throws IOException, InterruptedException {

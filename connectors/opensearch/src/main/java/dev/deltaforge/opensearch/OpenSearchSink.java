@@ -87,7 +87,8 @@ final class OpenSearchSink implements Sink {
         && planned().isDurable(name)
         && planned().isDurable(checkpoint.index())
         && (saved.indexes() == null
-            || identityOf(table, planned()).equals(saved.indexes().get(name)));
+            ? !BulkWriter.hadOtherIds(table)
+            : identityOf(table, planned()).equals(saved.indexes().get(name)));
   }
 
   @Override
@@ -286,7 +287,10 @@ final class OpenSearchSink implements Sink {
 
   /** The checkpoint's index may have been restored alone. */
   private String identityOf(SinkTable table, IndexIdentities found) {
-    return found.of(indexOf(table)) + " " + found.of(checkpoint.index());
+    return found.of(indexOf(table))
+        + " "
+        + found.of(checkpoint.index())
+        + (BulkWriter.hadOtherIds(table) ? " plain ids" : "");
   }
 
   /** A user's copy, such as "restored_" and our name, lacks the writers' alias of its own name. */

@@ -25,10 +25,11 @@ import java.util.stream.Stream;
  * Writers copy their rows into a staging table for each step and table. One transaction then
  * replaces the checkpoint and applies them all, so readers see only whole versions.
  *
- * <p>Each table that the sink makes has a comment with the sink's owner and the table's own name.
- * Each commit also gives the checkpoint's table and the job's tables one <em>stamp</em>. So a table
- * with another stamp was restored by itself, or belongs to a checkpoint of another prefix. A stamp
- * also names its table's file, which changes when the table is rewritten. Between commits, {@link
+ * <p>Each table that the sink makes has a comment with the sink's owner and the table's own name,
+ * its <em>mark</em>. A user may replace that comment, so the stamp's comment ends with a copy. Each
+ * commit also gives the checkpoint's table and the job's tables one <em>stamp</em>. So a table with
+ * another stamp was restored by itself, or belongs to a checkpoint of another prefix. A stamp also
+ * names its table's file, which changes when the table is rewritten. Between commits, {@link
  * SoleWriter} keeps the rows as they are.
  */
 final class PostgresSink implements Sink {
@@ -39,6 +40,7 @@ final class PostgresSink implements Sink {
   private static final String STAGING = "staging ";
   private static final String EMPTIED = "the job lacks this table";
   private static final String IN_FILE = ", in file ";
+  private static final String BEFORE_MARK = "; ";
 
   /**
    * The constraint whose comment is the stamp. A dump has it, and unlike the table's own comment it
@@ -47,13 +49,18 @@ final class PostgresSink implements Sink {
   static final String STAMP = "deltaforge_version";
 
   /**
-   * A table with the owner's comment.
+   * A table with the owner's mark.
    *
    * @param role that of a job's table is its layout
    * @param stamp null if format 6 wrote the table last
    */
   private record Marked(
-      String role, boolean takesStamp, String stamp, String file, boolean isGuarded) {
+      String role,
+      boolean takesStamp,
+      String stamp,
+      String file,
+      boolean isGuarded,
+      boolean hasUsersComment) {
     /** Returns the stamp without its file, unless the table now has another. */
     String proof() {
       return stamp == null ? null : stamp.replaceFirst(IN_FILE + file + "$", "");
@@ -195,7 +202,11 @@ final class PostgresSink implements Sink {
   private void reshape(Step step, List<SinkTable> tables) {
     tables.forEach(table -> database.run("LOCK TABLE " + database.table(nameOf(table))));
     for (SinkTable table : tables) {
+      boolean hasUsersComment = ownTables().get(nameOf(table)).hasUsersComment();
       staged(step, table).reshape();
+      if (!hasUsersComment) {
+        database.run(mark(nameOf(table), table.layout()));
+      }
       database.run(describe(table));
       drop(stagingOf(step, table));
     }
@@ -219,10 +230,11 @@ final class PostgresSink implements Sink {
             });
     for (SinkTable table : swapped) {
       database.run(
-          "ALTER TABLE %s RENAME TO %s; %s"
+          "ALTER TABLE %s RENAME TO %s; %s; %s"
               .formatted(
                   database.table(stagingOf(step, table)),
                   Database.quote(nameOf(table)),
+                  mark(nameOf(table), table.layout()),
                   describe(table)));
     }
   }
@@ -240,15 +252,21 @@ final class PostgresSink implements Sink {
     } else if (!table.role().equals(EMPTIED)) {
       new LiveColumns(database, live, List.of(), List.of()).refuseIfReferredTo();
       database.allowForRowsOf(live);
-      database.run("DELETE FROM ONLY " + live + "; " + mark(name, EMPTIED));
+      database.run("DELETE FROM ONLY " + live);
+      if (!table.hasUsersComment()) {
+        database.run(mark(name, EMPTIED));
+      }
+      if (table.stamp() != null) {
+        database.run(stamp(name, table.stamp(), EMPTIED));
+      }
     }
   }
 
   /** Returns the statements that note a live table's layout and columns. */
   private String describe(SinkTable table) {
-    return mark(nameOf(table), table.layout())
+    return addStampHolder(nameOf(table), Column.of(table))
         + "; "
-        + addStampHolder(nameOf(table), Column.of(table));
+        + stamp(nameOf(table), checkpointTable, table.layout());
   }
 
   /** Locks one table at a time, and briefly, since readers wait behind that lock. */
@@ -339,12 +357,19 @@ final class PostgresSink implements Sink {
         namesOf(step).stream()
             .map(
                 it ->
-                    database.comment(
-                        "CONSTRAINT " + STAMP + " ON " + database.table(it),
+                    stamp(
+                        it,
                         it.equals(checkpointTable)
                             ? stamp
-                            : stamp + IN_FILE + tables.get(it).file()))
+                            : stamp + IN_FILE + tables.get(it).file(),
+                        tables.get(it).role()))
             .collect(Collectors.joining("; ")));
+  }
+
+  private String stamp(String name, String stamp, String role) {
+    return database.comment(
+        "CONSTRAINT " + STAMP + " ON " + database.table(name),
+        stamp + BEFORE_MARK + markOf(name) + role);
   }
 
   /** Returns the tables that the sink has after a step. */
@@ -429,26 +454,36 @@ final class PostgresSink implements Sink {
     for (List<String> row :
         database.run(
             """
-        SELECT relname, description, k.oid, obj_description(k.oid, 'pg_constraint'), relfilenode,
+        SELECT relname, coalesce(description, ''), k.oid, obj_description(k.oid, 'pg_constraint'), relfilenode,
           (SELECT 1 FROM pg_trigger WHERE tgrelid = c.oid AND starts_with(tgname, ?) AND tgenabled = 'A'
-            HAVING count(*) = 2) FROM pg_class c
-        JOIN pg_description d ON objoid = c.oid AND classoid = c.tableoid AND objsubid = 0
+            HAVING count(*) = 2),
+          (SELECT 1 FROM pg_trigger WHERE tgrelid = c.oid AND starts_with(tgname, ?) LIMIT 1) FROM pg_class c
+        LEFT JOIN pg_description d ON objoid = c.oid AND classoid = c.tableoid AND objsubid = 0
         LEFT JOIN pg_constraint k ON conrelid = c.oid AND conname = ?
-        WHERE relnamespace = to_regnamespace(?)""",
+        WHERE relnamespace = to_regnamespace(?) AND (description IS NOT NULL OR k.oid IS NOT NULL)""",
+            SoleWriter.TRIGGER,
             SoleWriter.TRIGGER,
             STAMP,
             Database.quote(database.schema()))) {
-      String mark = markOf(row.get(0));
-      String stamp = row.get(3);
-      if (row.get(1).startsWith(mark) && (stamp == null || stamp.startsWith(checkpointTable))) {
+      String name = row.get(0);
+      String mark = markOf(name);
+      String[] stamp = row.get(3) == null ? new String[1] : row.get(3).split(BEFORE_MARK, 2);
+      // CREATE TABLE … LIKE copies the stamp, but no trigger.
+      boolean hasUsersComment =
+          !ANY_MARK.matcher(row.get(1)).lookingAt()
+              && stamp.length == 2
+              && (row.get(6) != null || name.equals(checkpointTable));
+      String found = hasUsersComment ? stamp[1] : row.get(1);
+      if (found.startsWith(mark) && (stamp[0] == null || stamp[0].startsWith(checkpointTable))) {
         tables.put(
-            row.get(0),
+            name,
             new Marked(
-                row.get(1).substring(mark.length()),
+                found.substring(mark.length()),
                 row.get(2) != null,
-                stamp,
+                stamp[0],
                 row.get(4),
-                row.get(5) != null));
+                row.get(5) != null,
+                hasUsersComment));
       }
     }
     return tables;

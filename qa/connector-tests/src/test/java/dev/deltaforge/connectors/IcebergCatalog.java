@@ -14,9 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -35,6 +37,7 @@ import org.eclipse.jetty.server.Server;
 /** Iceberg's own REST catalog, over SQLite and a folder. Its tables are read with pyiceberg. */
 final class IcebergCatalog extends TargetServer {
   private static final Namespace NAMESPACE = Namespace.of("deltaforge");
+  private static final String STALE = "stale.";
 
   private final PyIceberg reader = new PyIceberg(Map.of());
   private final RESTCatalog client = new RESTCatalog();
@@ -76,7 +79,20 @@ final class IcebergCatalog extends TargetServer {
   }
 
   static JdbcCatalog tablesIn(Path home, String warehouse, Class<? extends FileIO> files) {
-    var tables = new JdbcCatalog();
+    var tables =
+        new JdbcCatalog() {
+          @Override
+          public Table loadTable(TableIdentifier id) {
+            Path stale = home.resolve(STALE + id.name());
+            try {
+              String file = Files.readString(stale);
+              Files.delete(stale);
+              return new BaseTable(new StaticTableOperations(file, new LocalFiles()), id.name());
+            } catch (IOException none) {
+              return super.loadTable(id);
+            }
+          }
+        };
     tables.initialize(
         "test",
         Map.of(
@@ -102,6 +118,11 @@ final class IcebergCatalog extends TargetServer {
 
   Table table(String name) {
     return client.loadTable(TableIdentifier.of(NAMESPACE, name));
+  }
+
+  /** Has the next request for a table get an earlier metadata file, as from a lagging replica. */
+  void answerOnceWith(String table, String metadataFile) throws IOException {
+    Files.writeString(folder.resolve(STALE + table), metadataFile);
   }
 
   void rename(String from, String to) {

@@ -2,10 +2,12 @@ package dev.deltaforge.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -107,6 +109,34 @@ class IcebergSinkIT extends SinkContract<IcebergCatalog> {
     var table = server.table(name + "books");
     assertThat(table.schema().findField("size").isOptional()).isTrue();
     assertThat(table.currentSnapshot().parentId()).as("the last step was no reload").isNotNull();
+  }
+
+  @Test
+  void aStaleAnswerAfterAFailedStepCostsNoCommittedFile() throws Exception {
+    record Priced(String id, BigDecimal price) {}
+    add();
+    library.deploy(
+        "priced",
+        (pipeline, books) ->
+            pipeline.output(
+                "books",
+                books.map(Priced.class, it -> new Priced(it.id(), new BigDecimal(it.text()))),
+                "id"));
+    library.publish("a", "1");
+    sync(false);
+    String stale = server.metadataFile(name + "books");
+    library.publish("b", "2");
+    sync(false);
+    library.publish("c", "1e-30");
+    assertThat(catchThrowable(() -> sync(false))).isNotNull();
+    library.publish("c", "3");
+
+    server.answerOnceWith(name + "books", stale);
+    var unused = catchThrowable(() -> sync(false));
+
+    assertThat(server.rows(name + "books", "v2")).hasSize(2);
+    sync(false);
+    assertThat(server.rows(name + "books")).hasSize(3);
   }
 
   @Test

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.codec.Named;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,31 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
                 .ask("POST", "/" + name + "books/_mget", "{\"ids\": [\"a\", \"b\", \"c\"]}")
                 .findValuesAsText("found"))
         .containsExactly("true", "false", "false");
+  }
+
+  @Test
+  void aKeyOfOneFieldIsTheIdWhateverItsType() throws Exception {
+    record Daily(LocalDate day) {}
+    record Noted(Optional<String> note) {}
+    add();
+    library.deploy(
+        "keys",
+        (pipeline, books) -> {
+          pipeline.output(
+              "days", books.map(Daily.class, it -> new Daily(LocalDate.parse(it.id()))), "day");
+          pipeline.output(
+              "notes",
+              books.map(
+                  Noted.class, it -> new Noted(Optional.of(it.text()).filter(x -> !x.isEmpty()))),
+              "note");
+        });
+    library.publish("2027-01-30", "Oslo", "2027-01-31", "", "2027-02-01", "[null]");
+
+    syncAndCompare();
+
+    for (String path : List.of("days/_doc/2027-01-31", "notes/_doc/Oslo")) {
+      assertThat(server.ask("GET", "/" + name + path, "").get("found").asBoolean()).isTrue();
+    }
   }
 
   @Test

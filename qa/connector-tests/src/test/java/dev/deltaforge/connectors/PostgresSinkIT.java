@@ -434,6 +434,44 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
+  void aUsersCommentOnATableStopsNothingAndStays() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    String comment = "SELECT obj_description('%sbooks'::regclass, 'pg_class')".formatted(name);
+    for (String table :
+        server.sql(
+            "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND obj_description(oid) ~ 'owner %s'"
+                .formatted(name))) {
+      server.sql("COMMENT ON TABLE %s IS 'What we sell'".formatted(table));
+    }
+
+    library.publish("a", "grey");
+    syncAndCompare();
+    deploySized("id");
+    sync(false);
+    sync(true);
+
+    assertThat(texts(server.rows(name + "books")))
+        .contains("{\"id\":\"a\",\"text\":\"grey\",\"size\":4}");
+    assertThat(server.sql(comment)).containsExactly("What we sell");
+    server.sql("COMMENT ON TABLE %sbooks IS NULL".formatted(name));
+    sync(false);
+  }
+
+  @Test
+  void aUsersCopyOfATableIsNotTakenForIt() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.sql(
+        "ALTER TABLE %1$s RENAME TO my_%1$s; CREATE TABLE %1$s (LIKE my_%1$s INCLUDING ALL)"
+            .formatted(name + "books"));
+
+    assertThatThrownBy(() -> sync(true)).hasMessageContaining("did not make");
+  }
+
+  @Test
   void aStepThatReplacesEveryRowIsNotTakenForARestore() throws Exception {
     String stamp =
         "SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname = 'deltaforge_version' AND conrelid = '%sbooks'::regclass"
