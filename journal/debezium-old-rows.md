@@ -23,6 +23,16 @@ These options were reasoned about, and not built.
 | Drop repeated events | After a database is restored, new events have old LSNs |
 | Have the servers read the JSON | Each would need a file with the database's password |
 
+## Other databases
+
+A place only has to be the same in a repeated event. If it fails to rise, an event passes unchecked, and nothing stops. So outside PostgreSQL the place is `source.ts_ms`, which every connector has. A binary log's file and position would change at a failover, and each other database has a form of its own.
+
+- A snapshot's query and the log spell floats and JSON differently, so a snapshot's row is compared without those.
+- An event passes if the key already has its new row. That allows for a snapshot without locks on a database whose clock is ahead.
+- Only MySQL's and MariaDB's old rows are known to be whole. Elsewhere one with a null or a placeholder is no evidence.
+
+TRIAL
+
 ## What it costs
 
 Each event costs two hashes and a lookup, and each key that was ever seen keeps a mark, which has only hashes and quotes no row. One `source sync` of 300,000 tiny events, run once on an overloaded machine with a heap of 512 MB, took this much CPU:
@@ -36,5 +46,5 @@ Each event costs two hashes and a lookup, and each key that was ever seen keeps 
 
 - **A dropped partition.** PostgreSQL logs none of its rows, so the topic has the bytes of one whose rows were never touched again. `DebeziumIT.theRowsOfADroppedPartitionLeaveTheInput` shows it. The same holds for a rewrite that keeps a column's type and place, until a rewritten row changes.
 - **A JSON that is not the connector's,** as after the connector was edited.
-- **A key without a mark.** Marks begin anew after an upgrade from format 8, a skipped message, a change of the input's fields, a gap from compaction, and in a reload of more new events than a sixteenth of the heap can mark. The key's next event then passes unchecked.
-- **Other databases' old rows.** Only PostgreSQL's places in the log were tried.
+- **A key without a mark.** Marks begin anew after an upgrade from format 8, a skip from offset 0 or of an unreadable message, a change of the input's fields, a gap from compaction, and in a reload of more new events than a sixteenth of the heap can mark. The key's next event then passes unchecked.
+- **Outside PostgreSQL, an event with no later time** than its key's last one. MariaDB's times are whole seconds.

@@ -28,6 +28,6 @@ A first read that passes a gap after an election reads the topic again, and need
 
 ## What stays open
 
-- A retention that was briefly below the declared one leaves the same log as an overwritten value. Three cases of `KafkaSourceIT.aRetentionThatWasBelowTheDeclaredOneHidesNoTombstone…` show it. Where the input has only the topic's keys, [a census](kafka-tombstones.md) could see it, at the price of reading the whole topic.
+- A retention that was briefly below the declared one leaves the same log as an overwritten value. [The source's marks](kafka-tombstones.md#the-marks-return) now show it for the keys that came from the topic.
 - A producer whose clock jumps ahead by half the retention looks like a pause of ours. If compaction also removes unread messages in that same read, the source needs a reload.
 - One message with a time far ahead ends the messages' evidence until that time, which each quiet look puts off.

@@ -1,6 +1,6 @@
 # A topic's keys prove that no tombstone was missed
 
-[Declarations](kafka-declarations.md) have replaced most of this.
+[Declarations](kafka-declarations.md) have replaced most of this, but [the marks have returned](#the-marks-return).
 
 ## The problem
 
@@ -62,8 +62,16 @@ One `source sync` of a million tiny messages in four partitions, run once on an 
 
 The new keys wrote 125 MB of marks, with the merged files that clean-up then deletes. The updates wrote none. A deleted key's marks stay, and a reload adds up to two for each key. A shared input now also reads the whole topic when compaction has overtaken it.
 
+## The marks return
+
+A false declaration hid a delete that the marks can see, so a smaller `TakenKeys` is back, as a check of the declaration. A read that passes a gap counts the keys before its last batch, and a mark carries that debt through a crash. The input's own keys would need no marks, but say nothing in a shared input.
+
+It costs a read of the whole topic whenever compaction has overtaken the source, and the marks of a compacted topic. COST
+
+A key has no mark if its last message is from before the upgrade, or from while the topic was not compacted. Nor has it beyond the first 335,000 keys for each GB of heap in a replay or reload, which holds its marks until it ends. For such keys the declaration still counts.
+
 ## What stays open
 
 No rule can cover a key whose value the source has not marked. Say that `submit` brought `k`, and the source has read `a=1`. While it is away, the retention is lowered and raised again. In one history the next messages are a tombstone of `k` and `a=2`, and in the other `a=2` twice. Compaction leaves `a=2` at the same offset in both, and Kafka keeps no history of settings. The source must be wrong for one, or stop both, which would stop a loaded input at any restart that spans a compaction. A clock that is wrong by more than the retention hides the lag in the same way.
 
-`KafkaSourceIT.aRetentionThatWasLoweredUnseenHidesNoTombstoneOfAKeyFromElsewhere` shows it.
+`KafkaSourceIT.aRetentionThatWasBelowTheDeclaredOneHidesNoTombstoneOfAKeyFromElsewhere` shows it.

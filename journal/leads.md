@@ -28,13 +28,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 Suspected losses and wrong answers come first.
 
-- Seen: Debezium sends a two-dimensional `text[]` as `[Ljava.lang.String;@…`.
-- Read: `Gaps` may ask a new, uncompacted Kafka leader about an old leader's gap, and miss a tombstone.
-- Read: any `skip` resets the check of Debezium's columns, which hides an `ALTER` beside it. A return to an earlier layout of columns passes unchecked.
-- Read: the Debezium source's unsalted hashes of rows may outlast an erasure.
-- Read: a lake file that is overwritten by an equally large one, before the source has read its drop, has the wrong keys deleted.
-- Read: a SQL job of 0.4.0 with a narrowed `DECIMAL` is not stopped, since only views are compared.
-- Read: after a catalog's stale answer, the Iceberg sink may delete a committed step's files. An outside commit just after a step's decision costs that table its tag.
+- Read: an outside commit just after the decision of an Iceberg sink's step costs that table its tag.
 - Read: an approved hold with a poison record waits behind a later hold. After ten deployments, a dropped input cannot be exported.
 - Read: refusals and pending bytes have no budget, and the list of an old table's segments grows with the kept versions.
 - Read: a snapshot of more keys than a sixteenth of the heap holds can starve beside refetches.
@@ -114,3 +108,4 @@ YARN and a real Spark installation under faults; an upgrade on YARN; a rolling u
 - A costly map whose service always refuses one value fails each run within its attempts, and says so. Once the record is quarantined by hand, the next run publishes.
 - By reading only: on HDFS, an older backup that is renamed onto a deleted store's name, and then renamed again, is refused because of the dead store's claim. The claims are the same if the replaced store itself comes back, which must be refused. The message names the way out, a `backup` to a new name.
 - By reading only: a backup of a store in an earlier format only warns of damage to an older version's input. It cannot be told from a restore, which [must go on](bugs/an-earlier-releases-backup-is-refused-by-the-restore.md), and a read of that input fails in the copy as in its source.
+- By reading only: a Kafka source's hashes of keys and rows outlast an erasure. They quote nothing, but can confirm a guess, as can the content hash in each batch's receipt. A salt would lie in the same store. [The list of what stays](../docs/operations/security.md#erasing-data) now has them.

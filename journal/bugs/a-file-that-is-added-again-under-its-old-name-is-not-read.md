@@ -6,7 +6,7 @@
 
 **Cause.** Two snapshots' files were matched by path alone.
 
-**Fix.** A file is also its size, and its rows and sequence number in Iceberg, or its time in Delta. Another file at an old path asks for a reload, since the old keys are gone. So does a file whose size is not what its table says. Two cases still look like sound use: an equally large file in Iceberg's format 1, which has no sequence numbers, and an equally large file that overwrites a dropped one before the source has read its keys or seen it added.
+**Fix.** A file is also its size, and its rows and sequence number in Iceberg, or its time in Delta. Another file at an old path asks for a reload, since the old keys are gone. So does a file whose size is not what its table says. Two cases with [an equally large file](an-equally-large-lake-file-passed-for-the-old-one.md) came later.
 
 **Test.** `IcebergSourceIT.anotherFileAtAnOldPathNeedsAReload`.
 

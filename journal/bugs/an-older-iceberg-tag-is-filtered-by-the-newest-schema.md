@@ -10,6 +10,8 @@
 
 **The retyped column is still open.** Its table follows the specification. Removing the older tags would take from Spark's users what they read rightly, and refusing the deployment would stop sound jobs.
 
+A second attempt found the cause wholly in the reader. In a table that pyiceberg 0.11.1 wrote itself, `cents > 5` on a tag gave one row, and none once pyiceberg had dropped that column and added it again. Its `ArrowScan` binds to `table_metadata.schema()`. To keep the id under another type breaks the specification, and the older files' bounds. To add the new id to the older files needs a conversion, which the job does not give. To move the old table aside would take its grants and its users' tags along, and is not atomic.
+
 **Test.** `IcebergSinkIT.aFieldThatWasOptionalStaysSoForTheOlderTags`. The open half has a script in `qa/defects/sinks`.
 
 **Cost.** None.

@@ -6,8 +6,10 @@
 
 **Cause.** The subquery was joined to all rows.
 
-**Fix.** `Scope` knows the guards around each subquery. `Correlation` computes a key that can fail only under them, and takes its domain only from rows that pass. What a subquery computes from its own rows alone is still not guarded. See [our own parser](../sql-parser.md).
+**Fix.** `Scope` knows the guards around each subquery. `Correlation` computes a key that can fail only under them, and takes its domain only from rows that pass. See [our own parser](../sql-parser.md).
 
 **Test.** `AsInPostgresTest.eachListedQueryIsRight`.
 
-**Still open.** An independent trial of the fix found that a guard does not cover what a subquery computes from a query two levels out, or from the left side of an outer join whose `ON` it stands in. The run fails, and `NULLIF` in the subquery is a way out. `SqlJobTest.aCaseGuardsASubqueryInAnOuterJoinsCondition` is expected to fail.
+**A second fix.** An independent trial found that the guard covered neither the subquery's own rows, nor a column from two queries out or from an outer join's other side. Now each division, cast of text or other partial function in a guarded subquery uses a *gate*: a made-up column of the outer query, which only the guarded domain has. `Correlation` then computes it after the join with that domain, as it does for any outer column. A semi join below the expression would not do, since filters are pushed through it.
+
+Such a subquery now saves its rows in that join. So sums and products are not gated, and their overflow still fails the run. `SqlJobTest.aCaseGuardsWhatASubqueryComputesOfItsOwnRows`, the test after it, and eleven lines of `postgres.sql` show the fix.

@@ -4,8 +4,10 @@
 
 **How it showed.** Under all the required settings, an inserted row had null for such a column. The snapshot's rows were right.
 
-**Cause.** Debezium 3.7.1 sends null for that type in every change, without a warning.
+**Cause.** Debezium 3.7.1's decoder of changes does not know that type, and sends null for an unknown one unless `include.unknown.datatypes=true`.
 
-**Fix.** None. The event has the bytes of a true null in a `text`, and its schema calls both a string. An update of a row from the snapshot does stop the source.
+**Fix.** A PostgreSQL connector must have that setting, under which the value arrives. We had first given up, since the event has the bytes of a true null. `column.propagate.source.type` would show the type, but only to refuse it, and only with schemas.
 
-**Test.** `qa/defects/sources/debezium-turns-a-column-of-the-type-name-into-null.py`, which is expected to fail.
+**Cost.** Columns of unknown types join the events. If one lies before a declared column, the source asks once for `altered`.
+
+**Test.** `qa/defects/sources/debezium-turns-a-column-of-the-type-name-into-null.py`, and `RequiredSettingsTest`.

@@ -1,0 +1,13 @@
+# Debezium sends the name of an inner array
+
+**Found by** an independent trial of the Kafka source.
+
+**How it showed.** A `text[]` of two dimensions gave a list of texts such as `[Ljava.lang.String;@5e9f23b4`.
+
+**Cause.** Debezium calls `toString` on each element. PostgreSQL's type does not say how many dimensions a value has.
+
+**Fix.** A declared array whose first element has that form stops the source. No setting makes Debezium send the values.
+
+**Test.** `RowHistoryTest.theNameOfAnInnerArrayIsNoValue`, and `debezium-turns-a-column-of-the-type-name-into-null.py` on the real programs.
+
+**Cost.** A true text of that form, first in its array, stops the source too.
