@@ -27,11 +27,11 @@ These options were reasoned about, and not built.
 
 A place only has to be the same in a repeated event. If it fails to rise, an event passes unchecked, and nothing stops. So outside PostgreSQL the place is `source.ts_ms`, which every connector has. A binary log's file and position would change at a failover, and each other database has a form of its own.
 
-- A snapshot's query and the log spell floats and JSON differently, so a snapshot's row is compared without those.
+- A snapshot's query and the log spell floats, JSON and `TIMESTAMP`s differently, so a snapshot's row is compared without those. We had guessed the first two, and the third stopped a sound table in the trial.
 - An event passes if the key already has its new row. That allows for a snapshot without locks on a database whose clock is ahead.
 - Only MySQL's and MariaDB's old rows are known to be whole. Elsewhere one with a null or a placeholder is no evidence.
 
-TRIAL
+We tried Debezium 3.7.1 by hand on MySQL 9.6, with and without schemas, and on MariaDB 10.11. A table of 16 types took 600 random statements and two kills of Kafka Connect, which repeated events, and the source never stopped. It did stop at a row that had changed outside the log, and at a key that MariaDB's cascade had freed. SQL Server and Oracle were not tried.
 
 ## What it costs
 
@@ -44,7 +44,7 @@ Each event costs two hashes and a lookup, and each key that was ever seen keeps 
 
 ## What it does not see
 
-- **A dropped partition.** PostgreSQL logs none of its rows, so the topic has the bytes of one whose rows were never touched again. `DebeziumIT.theRowsOfADroppedPartitionLeaveTheInput` shows it. The same holds for a rewrite that keeps a column's type and place, until a rewritten row changes.
+- **A dropped partition.** PostgreSQL logs none of its rows, so the topic has the bytes of one whose rows were never touched again. `DebeziumIT.theRowsOfADroppedPartitionLeaveTheInput` shows it. The same holds for a rewrite that keeps a column's type and place, until a rewritten row changes. We gave three equal tables a dropped partition, such a rewrite and nothing, and then one insert each. Their topics had the same rows and schemas, even with `column.propagate.source.type` and transactions' metadata. Only a query of the database could tell them apart. MariaDB logs no row of a foreign key's cascade either.
 - **A JSON that is not the connector's,** as after the connector was edited.
 - **A key without a mark.** Marks begin anew after an upgrade from format 8, a skip from offset 0 or of an unreadable message, a change of the input's fields, a gap from compaction, and in a reload of more new events than a sixteenth of the heap can mark. The key's next event then passes unchecked.
 - **Outside PostgreSQL, an event with no later time** than its key's last one. MariaDB's times are whole seconds.

@@ -16,6 +16,7 @@ import java.time.temporal.ValueRange;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -59,6 +60,7 @@ record ConnectType(
   private static final Set<String> INFINITE = Set.of("9223372036825200000", "-9223372036832400000");
 
   private static final String JSON = "io.debezium.data.Json";
+  private static final Pattern SPELLED = Pattern.compile("[{\\[\"]|[-\\dT ]+[.:]");
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
   static final Set<Shape.Scalar> NUMBERS =
       Set.of(
@@ -127,14 +129,12 @@ record ConnectType(
     return !type.isEmpty();
   }
 
-  /** Returns whether a value may be a float or JSON, which can be written in several ways. */
+  /** Returns whether a value may be a float, JSON or a time's text, which have several forms. */
   boolean hasSpellings(JsonSpan value) throws IOException {
-    if (isKnown()) {
-      return type.startsWith("float") || type.equals("double") || name.equals(JSON);
-    }
-    return value.startsWith('"')
-        ? value.text().startsWith("{") || value.text().startsWith("[")
-        : value.text().contains(".");
+    return isKnown()
+        ? List.of("float", "float32", "float64", "double", "struct").contains(type)
+            || (type.equals("string") && !name.isEmpty())
+        : SPELLED.matcher(value.text()).lookingAt();
   }
 
   /** Debezium has no placeholder for most arrays, for bits, or for bytes that it sends as text. */

@@ -142,7 +142,7 @@ final class MessageConverter {
     Payload key = keyOf(row, change);
     if (isComplete(change, row.value(), event.disprovesFullIdentity())) {
       requireAllColumns(row.value());
-      requireFlatArrays(row.value());
+      requireFlatArrays(event);
       boolean changesKey = change.message.headers().lastHeader("__debezium.oldkey") != null;
       if (!format.takesNulls() && event.mayOmitLargeValues(changesKey)) {
         requireTrueNulls(row);
@@ -206,16 +206,22 @@ final class MessageConverter {
     return readings.get(change.keyForm);
   }
 
-  /** Of an array within an array of texts, Debezium sends only Java's name for that object. */
-  private void requireFlatArrays(JsonSpan row) throws IOException {
-    for (Map.Entry<String, JsonSpan> column : row.fields().entrySet()) {
+  /** Of an array within an array, Debezium sends only Java's name for that object, or null. */
+  private void requireFlatArrays(ChangeEvent event) throws IOException {
+    for (Map.Entry<String, JsonSpan> column : event.after().value().fields().entrySet()) {
       List<JsonSpan> elements = column.getValue().elements();
-      if (!elements.isEmpty()
-          && lines.shapeOf(column.getKey()) != null
-          && INNER_ARRAY.matcher(elements.get(0).text()).matches()) {
+      if (elements.isEmpty() || lines.shapeOf(column.getKey()) == null || !event.isPostgres()) {
+        continue;
+      } else if (INNER_ARRAY.matcher(elements.get(0).text()).matches()) {
         throw new IOException(
             "has an array of several dimensions in the column '%s', whose values Debezium does not send"
                 .formatted(column.getKey()));
+      } else if (!format.takesNulls() && elements.stream().allMatch(JsonSpan::isNull)) {
+        throw new DoubtException(
+            "has only nulls in the array '%s', which Debezium also sends for one of several dimensions"
+                .formatted(column.getKey()),
+            "If it has several, leave that field out of the input. Otherwise "
+                + KafkaErrors.addAgainWith("nulls=take"));
       }
     }
   }

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each event is a batch. JSON is written with single quotes, and a transaction's id is its LSN. */
@@ -220,12 +221,24 @@ class RowHistoryTest {
     send("d", 2, 1, "'n':null", null);
   }
 
-  @Test
-  void aSnapshotMaySpellAFloatOtherwiseThanTheLog() {
+  /** MySQL sent these values. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          double | 1.23457 | 1.2345678
+          `` | 1.23457 | 1.2345678
+          `` | '[1, 2]' | '[1,2]'
+          `` | '2027-01-02T03:04:05.12Z' | '2027-01-02T03:04:05.120000Z'
+          string','name':'io.debezium.time.ZonedTimestamp | '2027-01-02T03:04:05.12Z' | '2027-01-02T03:04:05.120000Z'
+          """)
+  void aSnapshotMaySpellAValueOtherwiseThanTheLog(String schema, String read, String logged) {
     connector = "mysql";
-    type = "double";
-    send("r", 1, 1, null, "'n':1.23457");
-    send("u", 2, 1, "'n':1.2345678", "'n':2.5");
+    type = schema;
+    send("r", 1, 1, null, "'n':" + read);
+    send("u", 2, 1, "'n':" + logged, "'n':2.5");
     assertThatThrownBy(() -> send("d", 3, 1, "'n':250.0", null)).hasMessageContaining(OLD_ROW);
   }
 
@@ -233,6 +246,9 @@ class RowHistoryTest {
   void theNameOfAnInnerArrayIsNoValue() {
     assertThatThrownBy(() -> send("c", 1, 1, null, "'n':['[Ljava.lang.String;@5e9f23b4']"))
         .hasMessageContainingAll("several dimensions", "skip=0:0");
+    assertThatThrownBy(() -> send("c", 1, 1, null, "'n':[null,null]"))
+        .hasMessageContainingAll("several dimensions", "nulls=take");
+    send("c", 1, 1, null, "'n':[null,1]");
   }
 
   private void send(String op, long lsn, long id, String before, String after) {

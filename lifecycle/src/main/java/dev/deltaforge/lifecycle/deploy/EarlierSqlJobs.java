@@ -66,9 +66,8 @@ public final class EarlierSqlJobs {
         .findFirst()
         .filter(
             table ->
-                Deployment.of(start.store()).stream()
-                    .flatMap(it -> it.andEarlier().stream())
-                    .anyMatch(it -> it.rollout().phase() == DeploymentReport.Phase.RETIRED))
+                new Deployments(start.store())
+                    .list().stream().anyMatch(it -> it.state() == DeploymentReport.Phase.RETIRED))
         .map(
             "The table %s may keep values of an earlier job that its DECIMALs cannot hold"
                 ::formatted);
