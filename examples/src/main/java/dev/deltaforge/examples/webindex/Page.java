@@ -41,7 +41,7 @@ public record Page(String domain, List<String> terms, List<Link> links) {
     // Several steps read a page, and would each get a copy of a list that they could change.
     return new Page(
         domain,
-        Collections.unmodifiableList(Terms.of(read.text().toString())),
+        Collections.unmodifiableList(Terms.of(read.text())),
         Collections.unmodifiableList(linksOf(read.url(), domain, read.links())));
   }
 

@@ -138,6 +138,21 @@ class ExtractionTest {
     assertThat(Terms.of(text)).isEqualTo(ByTheBook.terms(text));
   }
 
+  /** These lie next to the ranges of ASCII, or are ASCII only in lower case. */
+  @Test
+  void termsOfAnyLengthAndPlaceReadAsDefined() {
+    int[] characters = "/09:@AZ[`az{ \0é\u212AİΣ—𐐀kKabcdefg".codePoints().toArray();
+    Random random = new Random(1);
+    for (int i = 0; i < 20_000; i++) {
+      IntStream picks =
+          random.ints(random.nextInt(150), random.nextInt(characters.length), characters.length);
+      int[] picked = picks.map(at -> characters[at]).toArray();
+      String text = new String(picked, 0, picked.length);
+
+      assertThat(Terms.of(text)).as(text).isEqualTo(ByTheBook.terms(text));
+    }
+  }
+
   @Test
   void fuzzedUrlsReadAsDefined() {
     Fuzz fuzz = new Fuzz(1);
