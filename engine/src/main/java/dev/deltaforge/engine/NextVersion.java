@@ -74,6 +74,11 @@ public final class NextVersion implements AutoCloseable {
   private DamagedFileException damage;
   private boolean claimed;
 
+  /**
+   * Whether compaction found nothing left to do, so that the run need not look for overdue work.
+   */
+  private boolean isSettled;
+
   /** The state from which the run started, or its last slice. */
   private State lastStart;
 
@@ -103,6 +108,7 @@ public final class NextVersion implements AutoCloseable {
       while (destination.isPresent() && left > 0) {
         Optional<Compactor.Round> round = compactor.worthwhile(state(), left, destination.get());
         if (round.isEmpty()) {
+          settle();
           return 0;
         } else if (!adopt(round.get().state())) {
           break;
@@ -174,7 +180,9 @@ public final class NextVersion implements AutoCloseable {
       lastStart = state();
       RunResult result = phases.around(start, this::run);
       RunResult compacted =
-          result.withOverdueCompactions(start.run().compactor(), lastStart, destination());
+          isSettled()
+              ? result.withDeadBytes(lastStart)
+              : result.withOverdueCompactions(start.run().compactor(), lastStart, destination());
       RunResult noted =
           compacted.storedAs(
               Erasure.notedIfFirst(start.state(), start.batches(), compacted.state()));
@@ -345,6 +353,14 @@ public final class NextVersion implements AutoCloseable {
   private synchronized boolean adopt(State compacted) {
     state = claimed ? state : compacted;
     return !claimed;
+  }
+
+  private synchronized void settle() {
+    isSettled |= !claimed;
+  }
+
+  private synchronized boolean isSettled() {
+    return isSettled;
   }
 
   private synchronized void failed(RuntimeException e) {

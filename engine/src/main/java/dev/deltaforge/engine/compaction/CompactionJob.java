@@ -22,6 +22,10 @@ record CompactionJob(String set, List<Segment> segments, boolean moves) implemen
 
   /** Returns a partition that the job's rows lie around. */
   int middlePartition() {
+    return middleOf(segments);
+  }
+
+  static int middleOf(List<Segment> segments) {
     Segment any = segments.get(segments.size() - 1);
     return (any.firstPartition() + any.lastPartition()) / 2;
   }

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.compaction;
 
+import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.model.State;
@@ -30,12 +31,12 @@ enum CompactionPolicy {
   private static final int DEPTH_OF_AMPLIFICATION = 4;
 
   /**
-   * Returns jobs with no segment in common. Only the last may go beyond the budget.
+   * Returns jobs with no segment in common. In each shard, only the last may go beyond the budget.
    *
    * @param firstPartition the state may lack segments of earlier partitions, so none is judged
    */
   List<CompactionJob> choose(
-      State state, int firstPartition, long budgetBytes, Thresholds.Compaction thresholds) {
+      State state, int firstPartition, CompactionBudget budget, Thresholds.Compaction thresholds) {
     int leastDepth = this == OVERDUE ? thresholds.overdueDepth() : 0;
     double toleratedDeadShare =
         this == OVERDUE ? thresholds.overdueDeadShare() : thresholds.idleDeadShare();
@@ -45,8 +46,7 @@ enum CompactionPolicy {
         .forEach(
             (set, segments) ->
                 overlaps.addAll(OverlappingSegments.allOf(set, segments, firstPartition)));
-    CompactionSelection selection =
-        new CompactionSelection(state, budgetBytes, thresholds.jobBytes());
+    CompactionSelection selection = new CompactionSelection(state, budget, thresholds.jobBytes());
     overlaps.stream()
         .filter(overlap -> overlap.depth() >= leastDepth)
         .sorted(Comparator.comparingInt(OverlappingSegments::depth).reversed())
@@ -159,19 +159,19 @@ enum CompactionPolicy {
     private final long jobBytes;
     private final List<CompactionJob> jobs = new ArrayList<>();
     private final Set<Segment> taken = Collections.newSetFromMap(new IdentityHashMap<>());
-    private long budgetBytes;
+    private final CompactionBudget budget;
 
-    CompactionSelection(State state, long budgetBytes, long jobBytes) {
+    CompactionSelection(State state, CompactionBudget budget, long jobBytes) {
       this.state = state;
       this.jobBytes = jobBytes;
-      this.budgetBytes = budgetBytes;
+      this.budget = budget;
     }
 
     void add(CompactionJob job) {
       if (canTake(job.segments())) {
         jobs.add(job);
         taken.addAll(job.segments());
-        budgetBytes -= job.bytes();
+        budget.spend(job.middlePartition(), job.middlePartition(), job.bytes());
       }
     }
 
@@ -187,7 +187,7 @@ enum CompactionPolicy {
       int first = chosen.stream().mapToInt(Segment::firstPartition).min().orElseThrow();
       int last = chosen.stream().mapToInt(Segment::lastPartition).max().orElseThrow();
       double heaviest = chosen.get(chosen.size() - 1).bytesPerPartition();
-      long room = Math.min(jobBytes, budgetBytes) - Segment.bytesOf(chosen);
+      long room = Math.min(jobBytes, leftFor(chosen)) - Segment.bytesOf(chosen);
       List<Segment> all = new ArrayList<>();
       for (Segment segment : state.segments(set)) {
         if (first <= segment.firstPartition()
@@ -209,7 +209,12 @@ enum CompactionPolicy {
     }
 
     private boolean canTake(List<Segment> segments) {
-      return budgetBytes > 0 && segments.stream().noneMatch(taken::contains);
+      return leftFor(segments) > 0 && segments.stream().noneMatch(taken::contains);
+    }
+
+    private long leftFor(List<Segment> segments) {
+      int partition = CompactionJob.middleOf(segments);
+      return budget.leftIn(partition, partition);
     }
   }
 }

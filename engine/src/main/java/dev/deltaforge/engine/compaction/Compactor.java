@@ -7,6 +7,7 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.report.ShardRunner;
 import dev.deltaforge.engine.shuffle.Shards;
+import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.StateEdit;
@@ -50,7 +51,7 @@ public final class Compactor {
 
   /** Does one round of the compactions that are worth doing, if there are any. */
   public Optional<Round> worthwhile(State state, long budgetBytes, Destination destination) {
-    long round = Math.min(budgetBytes, thresholds.roundBytes() * finestShards(state).count());
+    var round = new CompactionBudget(budgetBytes, thresholds.roundBytes(), finestShards(state));
     List<CompactionJob> jobs = CompactionPolicy.WORTHWHILE.choose(state, 0, round, thresholds);
     if (!jobs.isEmpty()) {
       return Optional.of(new Round(run(jobs, state, destination), bytesOf(jobs)));
@@ -67,6 +68,9 @@ public final class Compactor {
    */
   public State overdue(
       State kept, State next, List<Segment> written, long budgetBytes, Destination destination) {
+    Shards shards = finestShards(next);
+    long share = Math.max(thresholds.roundBytes(), budgetBytes / shards.count());
+    var budget = new CompactionBudget(budgetBytes, share, shards);
     return OverdueWindow.of(kept, written, partitions)
         .map(
             window ->
@@ -74,19 +78,22 @@ public final class Compactor {
                     window.partOf(kept),
                     window.first(),
                     window.passedIn(next),
-                    budgetBytes,
+                    budget,
                     destination))
-        .orElseGet(() -> overdue(kept, 0, next, budgetBytes, destination));
+        .orElseGet(() -> overdue(kept, 0, next, budget, destination));
   }
 
   private State overdue(
-      State kept, int firstPartition, State next, long budgetBytes, Destination destination) {
+      State kept,
+      int firstPartition,
+      State next,
+      CompactionBudget budget,
+      Destination destination) {
     List<CompactionJob> jobs =
-        CompactionPolicy.OVERDUE.choose(kept, firstPartition, budgetBytes, thresholds);
+        CompactionPolicy.OVERDUE.choose(kept, firstPartition, budget, thresholds);
     State compacted = run(jobs, next, destination);
-    long left = budgetBytes - bytesOf(jobs);
     return run(
-        InputCompaction.overdue(kept, compacted, left, runner.thresholds()),
+        InputCompaction.overdue(kept, compacted, budget, runner.thresholds()),
         compacted,
         destination);
   }

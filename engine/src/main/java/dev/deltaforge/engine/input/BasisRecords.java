@@ -2,6 +2,7 @@ package dev.deltaforge.engine.input;
 
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -10,6 +11,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.Segment;
@@ -18,6 +20,7 @@ import dev.deltaforge.zset.ZSetCursor;
 import java.io.Serializable;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The records of one input in the versions that some markers name. Equal fingerprints mean equal
@@ -28,7 +31,19 @@ public record BasisRecords(String input, int partitions, List<BasisRecords.Recor
   public static final BasisRecords NONE = new BasisRecords("", 1, List.of());
 
   /** The files of the input's current records in one version. */
-  public record Records(List<Segment> rows, List<BlobFile> blobs) implements Serializable {}
+  public record Records(List<Segment> rows, List<BlobFile> blobs) implements Serializable {
+    static Records of(State state, String set) {
+      return new Records(state.segments(set), state.blobFiles(set));
+    }
+
+    List<Records> byShard(Shards shards) {
+      var ownRows = shards.deal(rows, Segment::firstPartition, Segment::lastPartition);
+      var ownBlobs = shards.deal(blobs, BlobFile::firstPartition, BlobFile::lastPartition);
+      return IntStream.range(0, shards.count())
+          .mapToObj(shard -> new Records(ownRows.get(shard), ownBlobs.get(shard)))
+          .toList();
+    }
+  }
 
   /** Returns the bases of these parts, which last while the parts are pending. */
   public static BasisRecords of(Store store, String input, Collection<Part> parts) {
@@ -40,10 +55,7 @@ public record BasisRecords(String input, int partitions, List<BasisRecords.Recor
     return new BasisRecords(
         input,
         store.partitions(),
-        numbers.stream()
-            .map(store::state)
-            .map(state -> new Records(state.segments(set), state.blobFiles(set)))
-            .toList());
+        numbers.stream().map(store::state).map(state -> Records.of(state, set)).toList());
   }
 
   /** Returns the share of the partitions from {@code first} to {@code last}. */
@@ -58,6 +70,15 @@ public record BasisRecords(String input, int partitions, List<BasisRecords.Recor
                         all.rows.stream().filter(it -> it.overlaps(first, last)).toList(),
                         all.blobs.stream().filter(it -> it.overlaps(first, last)).toList()))
             .toList());
+  }
+
+  /** Returns each shard's share, for the cost of one {@link #within}. */
+  List<BasisRecords> byShard(Shards shards) {
+    List<List<Records>> dealt = versions.stream().map(all -> all.byShard(shards)).toList();
+    return IntStream.range(0, shards.count())
+        .mapToObj(shard -> dealt.stream().map(version -> version.get(shard)).toList())
+        .map(own -> new BasisRecords(input, partitions, own))
+        .toList();
   }
 
   public Reader open(SegmentReader files) {

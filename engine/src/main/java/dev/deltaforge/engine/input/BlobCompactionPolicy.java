@@ -1,11 +1,13 @@
 package dev.deltaforge.engine.input;
 
+import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,6 +39,15 @@ final class BlobCompactionPolicy {
   /** A few bodies are moved out of a file that has so many times their size in other dead bytes. */
   private static final int STRANDED = 4;
 
+  /**
+   * A slice has at least this fraction of a partition's bodies, or there would be too many files.
+   */
+  private static final int SLICES_A_PARTITION = 128;
+
+  /** A file is small if so many like it fit into a slice. Larger ones are never joined. */
+  private static final int SMALL_FILES_A_SLICE = 4;
+
+  private final CompactionBudget budget;
   private final DeadBytes deadBytes;
 
   /** Sorting asks for each file many times, and {@link DeadBytes#in} takes its path apart. */
@@ -44,6 +55,7 @@ final class BlobCompactionPolicy {
 
   private final double leastLiveShare;
   private final int fanIn;
+  private final long sliceBytes;
   private final long jobBytes;
   private final List<BlobFile> files;
 
@@ -52,16 +64,22 @@ final class BlobCompactionPolicy {
 
   private final Set<BlobFile> chosen = new LinkedHashSet<>();
   private final BitSet scanned = new BitSet();
-  private double scannedBytes;
-  private long copiedBytes;
+
+  /** By partition, the bytes of the chosen bodies. */
+  private final double[] copiedBytes;
 
   private BlobCompactionPolicy(
-      State state, DeadBytes deadBytes, String set, boolean overdue, Thresholds thresholds) {
+      State state,
+      DeadBytes deadBytes,
+      String set,
+      boolean overdue,
+      CompactionBudget budget,
+      Thresholds thresholds) {
+    this.budget = budget;
     this.deadBytes = deadBytes;
     Thresholds.Blobs blobs = thresholds.blobs();
     leastLiveShare = overdue ? blobs.overdueLiveShare() : blobs.idleLiveShare();
     fanIn = overdue ? 2 * blobs.fanIn() : blobs.fanIn();
-    jobBytes = thresholds.compaction().jobBytes();
     files = new ArrayList<>(state.blobFiles(set));
     files.sort(Comparator.comparingInt(BlobFile::firstPartition));
     rowBytes = new double[files.stream().mapToInt(BlobFile::lastPartition).max().orElse(0) + 1];
@@ -71,31 +89,39 @@ final class BlobCompactionPolicy {
         rowBytes[at] += segment.bytesPerPartition();
       }
     }
+    copiedBytes = new double[rowBytes.length];
+    int first = files.isEmpty() ? 0 : files.get(0).firstPartition();
+    long wanted = BlobFile.usageOf(files).bytes() / (rowBytes.length - first) / SLICES_A_PARTITION;
+    // Each slice costs a scan of its partition's rows.
+    long least =
+        Math.max(
+            thresholds.compaction().segmentBytes(),
+            (long) Arrays.stream(rowBytes).max().orElseThrow());
+    sliceBytes = Math.max(least, overdue ? Math.min(wanted, budget.leftIn(first, first)) : wanted);
+    jobBytes = Math.max(thresholds.compaction().jobBytes(), sliceBytes);
   }
 
   /**
-   * Returns at most one job for each set. They exceed the budget by no more than one file, or one
-   * group of small files, and twice the scan that this needs.
+   * Returns at most one job for each set. In each shard they exceed the budget by no more than two
+   * slices, or one group of small files, and twice the scan that this needs.
    *
    * @param overdue whether a batch has to wait for them
    */
   static List<BlobCompactionJob> choose(
-      State state, boolean overdue, long budget, Thresholds thresholds) {
+      State state, boolean overdue, CompactionBudget budget, Thresholds thresholds) {
     List<BlobCompactionJob> jobs = new ArrayList<>();
-    long left = budget;
     DeadBytes dead = new DeadBytes(state);
     for (String set : state.blobs().keySet()) {
-      Set<BlobFile> victims =
-          new BlobCompactionPolicy(state, dead, set, overdue, thresholds).choose(left);
+      var policy = new BlobCompactionPolicy(state, dead, set, overdue, budget, thresholds);
+      Set<BlobFile> victims = policy.choose();
       if (!victims.isEmpty()) {
-        jobs.add(BlobCompactionJob.of(state, set, victims));
-        left -= jobs.get(jobs.size() - 1).bytes();
+        jobs.add(BlobCompactionJob.of(state, set, victims, policy.sliceBytes));
       }
     }
     return jobs;
   }
 
-  private Set<BlobFile> choose(long budget) {
+  private Set<BlobFile> choose() {
     List<BlobFile> mostlyDead = new ArrayList<>();
     List<List<BlobFile>> tiers = new ArrayList<>();
     List<BlobFile> over = new ArrayList<>();
@@ -117,9 +143,9 @@ final class BlobCompactionPolicy {
       }
     }
     mostlyDead.sort(Comparator.comparingDouble(this::liveShare));
-    mostlyDead.forEach(file -> take(List.of(file), budget));
+    mostlyDead.forEach(file -> take(List.of(file)));
     tiers.sort(Comparator.comparingInt(tier -> -tier.size()));
-    tiers.forEach(tier -> take(withinJobBytes(tier), budget));
+    tiers.forEach(tier -> take(withinJobBytes(tier)));
     return chosen;
   }
 
@@ -129,6 +155,9 @@ final class BlobCompactionPolicy {
     double lighter = 0;
     for (int i = 0; i < lightestFirst.size(); i++) {
       double weight = density(lightestFirst.get(i)) * liveShare(lightestFirst.get(i));
+      if (SMALL_FILES_A_SLICE * weight > sliceBytes) {
+        break;
+      }
       if (i + 1 >= fanIn && GROWTH * weight <= lighter) {
         count = i + 1;
       }
@@ -151,15 +180,24 @@ final class BlobCompactionPolicy {
   }
 
   /** Once a scan is paid for, it serves other files in its partitions, up to its own size. */
-  private void take(List<BlobFile> group, long budget) {
-    BitSet more = new BitSet();
-    group.forEach(file -> more.set(file.firstPartition(), file.lastPartition() + 1));
-    more.andNot(scanned);
-    if (copiedBytes + scannedBytes < budget || (more.isEmpty() && copiedBytes < scannedBytes)) {
-      scanned.or(more);
-      scannedBytes += more.stream().mapToDouble(partition -> rowBytes[partition]).sum();
-      for (BlobFile file : group) {
-        copiedBytes += chosen.add(file) ? file.live().bytes() : 0;
+  private void take(List<BlobFile> group) {
+    BitSet range = new BitSet();
+    group.forEach(file -> range.set(file.firstPartition(), file.lastPartition() + 1));
+    int first = range.nextSetBit(0);
+    boolean isAffordable = budget.leftIn(first, range.length() - 1) > 0;
+    range.andNot(scanned);
+    if (!isAffordable && !(range.isEmpty() && copiedBytes[first] < rowBytes[first])) {
+      return;
+    }
+    scanned.or(range);
+    range.stream().forEach(at -> budget.spend(at, at, (long) rowBytes[at]));
+    for (BlobFile file : group) {
+      if (chosen.add(file)) {
+        long bytes = BlobCompactionJob.bytesToMove(file, sliceBytes);
+        budget.spend(file.firstPartition(), file.lastPartition(), bytes);
+        for (int at = file.firstPartition(); at <= file.lastPartition(); at++) {
+          copiedBytes[at] += (double) bytes / widthOf(file);
+        }
       }
     }
   }
@@ -178,6 +216,10 @@ final class BlobCompactionPolicy {
   }
 
   private double density(BlobFile file) {
-    return (double) heldBytes(file) / (file.lastPartition() - file.firstPartition() + 1);
+    return (double) heldBytes(file) / widthOf(file);
+  }
+
+  private static int widthOf(BlobFile file) {
+    return file.lastPartition() - file.firstPartition() + 1;
   }
 }

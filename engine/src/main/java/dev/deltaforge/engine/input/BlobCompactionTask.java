@@ -6,17 +6,20 @@ import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobPointer;
 import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One shard's share of emptying some blob files. It scans the rows that may point into them, copies
- * each live body to a new file, and replaces its row with one that points there.
+ * their live bodies to a new file, and replaces each row with one that points there.
  */
 record BlobCompactionTask(
     int shard, Destination destination, long segmentBytes, List<BlobCompactionJob> jobs)
@@ -50,15 +53,22 @@ record BlobCompactionTask(
       ZSetCursor rows = reader.set(job.segments());
       BlobReader bodies =
           new BlobReader(reader, job.files(), RecordDecoder.namer(job.set(), context.graph()));
+      Map<Long, Long> moved = new HashMap<>();
       long count = 0;
       for (int partition : job.partitions().stream().toArray()) {
         for (rows.selectPartition(partition); rows.next(); ) {
           if (count++ % ROWS_BETWEEN_CHECKS == 0) {
             context.checkWanted();
           }
-          if (BlobPointer.isIn(rows.row(), rows.length())
-              && job.empties(bodies.fileOf(BlobPointer.in(rows.row(), rows.length())))) {
-            records.move(rows, bodies);
+          if (BlobPointer.isIn(rows.row(), rows.length())) {
+            BlobPointer pointer = BlobPointer.in(rows.row(), rows.length());
+            BlobFile file = bodies.fileOf(pointer);
+            if (job.empties(file)) {
+              records.move(rows, bodies);
+            } else if (job.isVictim(file) && moved.getOrDefault(file.id(), 0L) < job.sliceBytes()) {
+              records.move(rows, bodies);
+              moved.merge(file.id(), (long) pointer.storedSize(), Long::sum);
+            }
           }
         }
         // Files that later partitions need are opened again; the rest must not pile up.

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.input;
 
 import dev.deltaforge.engine.report.ShardRunner;
 import dev.deltaforge.engine.shuffle.Shards;
+import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.StateEdit;
@@ -10,6 +11,9 @@ import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.model.State;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One round of compacting the bodies of kept records, which the compaction of segments leaves where
@@ -25,23 +29,26 @@ public final class InputCompaction {
   }
 
   /** Chooses what is worth doing while no batch waits. */
-  public static InputCompaction worthwhile(State state, long budgetBytes, Thresholds thresholds) {
+  public static InputCompaction worthwhile(
+      State state, CompactionBudget budget, Thresholds thresholds) {
     return new InputCompaction(
-        state, BlobCompactionPolicy.choose(state, /* overdue= */ false, budgetBytes, thresholds));
+        state, BlobCompactionPolicy.choose(state, /* overdue= */ false, budget, thresholds));
   }
 
   /** Chooses what was overdue already in {@code kept}, to be done in the later {@code state}. */
   public static InputCompaction overdue(
-      State kept, State state, long budgetBytes, Thresholds thresholds) {
+      State kept, State state, CompactionBudget budget, Thresholds thresholds) {
     List<BlobCompactionJob> jobs =
-        BlobCompactionPolicy.choose(kept, /* overdue= */ true, budgetBytes, thresholds);
+        BlobCompactionPolicy.choose(kept, /* overdue= */ true, budget, thresholds);
     return new InputCompaction(state, jobs.stream().map(job -> job.in(state)).toList());
   }
 
   /** Chooses all bodies. In a dry run, that checks each of them and each file's count. */
   public static InputCompaction ofAll(State state) {
     List<BlobCompactionJob> all = new ArrayList<>();
-    state.blobs().forEach((set, files) -> all.add(BlobCompactionJob.of(state, set, files)));
+    state
+        .blobs()
+        .forEach((set, files) -> all.add(BlobCompactionJob.of(state, set, files, Long.MAX_VALUE)));
     return new InputCompaction(state, all);
   }
 
@@ -64,14 +71,13 @@ public final class InputCompaction {
   private List<BlobCompactionTask> tasks(
       Shards shards, Destination destination, long segmentBytes) {
     List<BlobCompactionTask> tasks = new ArrayList<>();
+    List<List<BlobCompactionJob>> shares = jobs.stream().map(job -> job.byShard(shards)).toList();
     for (int shard = 0; shard < shards.count(); shard++) {
-      int first = shards.first(shard);
-      int last = shards.last(shard);
-      List<BlobCompactionJob> own =
-          jobs.stream()
-              .filter(job -> !job.partitions().get(first, last + 1).isEmpty())
-              .map(job -> job.within(first, last))
-              .toList();
+      List<BlobCompactionJob> own = new ArrayList<>();
+      for (List<BlobCompactionJob> ofJob : shares) {
+        own.add(ofJob.get(shard));
+      }
+      own.removeIf(job -> job.partitions().isEmpty());
       if (!own.isEmpty()) {
         tasks.add(new BlobCompactionTask(shard, destination, segmentBytes, own));
       }
@@ -80,7 +86,8 @@ public final class InputCompaction {
   }
 
   /**
-   * Returns the next state, having checked that it has the same records and none of the victims.
+   * Returns the next state, having checked that it has the same records and no file that it was to
+   * empty.
    */
   private State apply(List<BlobCompactionTask.Result> results) {
     StateEdit edit = new StateEdit(state);
@@ -94,14 +101,21 @@ public final class InputCompaction {
     DeadBytes dead = new DeadBytes(state);
     for (BlobCompactionJob job : jobs) {
       check(job, next);
-      dead.addBlobs(job.files().stream().filter(job::empties).toList());
+      Set<Long> left = idsOf(next.blobFiles(job.set()).stream().filter(job::isVictim));
+      dead.addBlobs(
+          job.files().stream().filter(it -> job.isVictim(it) && !left.contains(it.id())).toList());
     }
     return dead.notedIn(next);
   }
 
+  private static Set<Long> idsOf(Stream<BlobFile> files) {
+    return files.map(BlobFile::id).collect(Collectors.toSet());
+  }
+
   private void check(BlobCompactionJob job, State next) {
+    Set<Long> emptied = idsOf(job.files().stream().filter(job::empties));
     for (BlobFile file : next.blobFiles(job.set())) {
-      if (job.empties(file)) {
+      if (emptied.contains(file.id())) {
         throw BlobChanges.refusal(
             "no record points to %d of the live bodies of %s"
                 .formatted(file.live().bodies(), file.file()));

@@ -33,7 +33,7 @@ public final class InputStores {
   private final Map<String, InputStore.Config> configsForPacking = new HashMap<>();
   private final Map<String, BlobDictionary> dictionaries = new HashMap<>();
   private final Map<String, DeclaredOrder.Config> orders = new HashMap<>();
-  private final Map<String, BasisRecords> bases = new HashMap<>();
+  private final Map<String, List<BasisRecords>> bases = new HashMap<>();
   private final Map<String, List<InputStore.Config>> configsForRepeats = new HashMap<>();
   private final boolean suspectsDamage;
 
@@ -112,8 +112,11 @@ public final class InputStores {
   /** Returns what a task needs to read the bodies of the input's markers. */
   public BasisRecords basesFor(String input, int shard) {
     return bases
-        .computeIfAbsent(input, name -> BasisRecords.of(run.store(), name, pending.allParts(name)))
-        .within(run.shards().first(shard), run.shards().last(shard));
+        .computeIfAbsent(
+            input,
+            name ->
+                BasisRecords.of(run.store(), name, pending.allParts(name)).byShard(run.shards()))
+        .get(shard);
   }
 
   /** Goes with adding the segments of the tasks that reported the change. */

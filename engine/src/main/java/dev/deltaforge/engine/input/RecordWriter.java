@@ -22,6 +22,12 @@ import java.util.function.Supplier;
  * it would without them. Later ones get files of their own, which can be freed one at a time.
  */
 final class RecordWriter {
+  /** A file ends within a partition once it has so many segments' bytes. */
+  private static final int SEGMENTS_A_FULL_FILE = 16;
+
+  /** And once it has this fraction of the partition's earlier bodies, so that files stay few. */
+  private static final int GROWTH = 4;
+
   private final String set;
   private final SetWriter rows;
   private final TaskFiles files;
@@ -32,6 +38,9 @@ final class RecordWriter {
   private BlobWriter blobs;
   private SegmentFile ownFile;
   private int partition;
+
+  /** The bytes of the files that ended within {@link #partition}. */
+  private long endedBytes;
 
   /**
    * Notes in {@code changes} what it does to blob files, which is complete after {@link #finish}.
@@ -125,9 +134,16 @@ final class RecordWriter {
   }
 
   private BlobWriter blobsFor(byte[] row) {
+    boolean startsPartition = Partitions.of(row) != partition;
+    endedBytes = startsPartition ? 0 : endedBytes;
+    long fullBytes =
+        startsPartition
+            ? files.segmentBytes()
+            : Math.max(SEGMENTS_A_FULL_FILE * files.segmentBytes(), endedBytes / GROWTH);
     if (blobs == null) {
       blobs = new BlobWriter(files.fileOf(set), codec.get());
-    } else if (Partitions.of(row) != partition && blobs.written().bytes() >= files.segmentBytes()) {
+    } else if (blobs.bytes() >= fullBytes) {
+      endedBytes += startsPartition ? 0 : blobs.bytes();
       finish();
       ownFile = files.another(set);
       blobs = new BlobWriter(ownFile, codec.get());

@@ -119,6 +119,11 @@ public final class RunResult {
     return new RunResult(State.EMPTY, compacted, choice, totals, tasks, prelude, laterBatches);
   }
 
+  /** As {@link #withOverdueCompactions}, if none can be overdue. */
+  public RunResult withDeadBytes(State before) {
+    return sweptTo(DeadBytes.noted(before, state));
+  }
+
   /** Returns this result with a state that has the same rows and records. */
   public RunResult storedAs(State other) {
     return new RunResult(kept, other, choice, totals, tasks, prelude, laterBatches);

@@ -1,6 +1,9 @@
 package dev.deltaforge.engine.shuffle;
 
 import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
 
 /** Cuts the partitions into ranges of nearly equal width: one for each task of a stage. */
 public record Shards(int count, int partitions) implements Serializable {
@@ -41,5 +44,21 @@ public record Shards(int count, int partitions) implements Serializable {
   /** Returns the shard's last partition. */
   public int last(int shard) {
     return first(shard + 1) - 1;
+  }
+
+  /** Returns for each shard, in one pass, the items whose partitions overlap it. */
+  public <T> List<List<T>> deal(
+      List<T> items, ToIntFunction<T> firstPartition, ToIntFunction<T> lastPartition) {
+    List<List<T>> byShard = new ArrayList<>();
+    for (int shard = 0; shard < count; shard++) {
+      byShard.add(new ArrayList<>());
+    }
+    for (T item : items) {
+      int last = of(lastPartition.applyAsInt(item));
+      for (int shard = of(firstPartition.applyAsInt(item)); shard <= last; shard++) {
+        byShard.get(shard).add(item);
+      }
+    }
+    return byShard;
   }
 }

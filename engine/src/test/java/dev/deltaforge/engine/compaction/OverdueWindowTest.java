@@ -2,6 +2,8 @@ package dev.deltaforge.engine.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.engine.shuffle.Shards;
+import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Digest;
@@ -56,7 +58,11 @@ class OverdueWindowTest {
     State part = window.partOf(new State(Map.of("set", segments), Map.of(), Map.of()));
     IntFunction<List<CompactionJob>> overdueFrom =
         first ->
-            CompactionPolicy.OVERDUE.choose(part, first, 1 << 30, Thresholds.Compaction.DEFAULT);
+            CompactionPolicy.OVERDUE.choose(
+                part,
+                first,
+                new CompactionBudget(1 << 30, 1 << 30, new Shards(1, PARTITIONS)),
+                Thresholds.Compaction.DEFAULT);
 
     assertThat(overdueFrom.apply(0)).isNotEmpty();
     assertThat(overdueFrom.apply(window.first())).isEmpty();

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.compaction;
 
 import dev.deltaforge.engine.compaction.CompactionPolicy.OverlappingSegments;
 import dev.deltaforge.engine.shuffle.Shards;
+import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Thresholds;
@@ -81,7 +82,8 @@ final class SimulatedStore {
     Shards now = new Shards(shards.getAsInt(), partitions);
     long bytes = 0;
     jobs++;
-    for (CompactionJob job : policy.choose(state, 0, budgetBytes, Thresholds.Compaction.DEFAULT)) {
+    var budget = new CompactionBudget(budgetBytes, budgetBytes, now);
+    for (CompactionJob job : policy.choose(state, 0, budget, Thresholds.Compaction.DEFAULT)) {
       String file = jobs + "-" + now.of(job.middlePartition()) + job.set().equals("0");
       edit.remove(job.set(), job.segments());
       edit.add(job.set(), cut(sum(job), 0, job.densityChanges(), now, file));

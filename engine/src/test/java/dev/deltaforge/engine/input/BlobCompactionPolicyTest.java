@@ -2,6 +2,8 @@ package dev.deltaforge.engine.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.engine.shuffle.Shards;
+import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobFile.BlobUsage;
@@ -11,6 +13,7 @@ import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,10 +37,11 @@ class BlobCompactionPolicyTest {
       add(RUN_BYTES);
       var state = new State(Map.of(SET, List.of(segment)), Map.of(SET, files), Map.of());
       for (BlobCompactionJob job :
-          BlobCompactionPolicy.choose(state, false, Long.MAX_VALUE, Thresholds.DEFAULT)) {
+          BlobCompactionPolicy.choose(
+              state, false, budget(Long.MAX_VALUE, 1), Thresholds.DEFAULT)) {
         bytesRead += job.bytes();
-        long joined = BlobFile.bytesOf(files.stream().filter(job::empties).toList());
-        files.removeIf(job::empties);
+        long joined = BlobFile.bytesOf(files.stream().filter(job::isVictim).toList());
+        files.removeIf(job::isVictim);
         add(joined);
       }
       peak = Math.max(peak, files.size());
@@ -45,6 +49,39 @@ class BlobCompactionPolicyTest {
 
     assertThat(peak).isLessThanOrEqualTo(mostFiles);
     assertThat((double) bytesRead / RUNS / RUN_BYTES).isLessThan(mostReadInARun);
+  }
+
+  @Test
+  void aRoundGivesEveryShardOneSliceOfItsHugeFiles() {
+    long gigabyte = 1 << 30;
+    for (int i = 0; i < 3 * 64; i++) {
+      // Those of the first partitions are the deadest.
+      var live = new BlobUsage(1, gigabyte + i, 0, 0);
+      files.add(new BlobFile(i, "blobs" + i, i / 3, i / 3, 0, 4 * gigabyte, live, null));
+    }
+    var state = new State(Map.of(), Map.of(SET, files), Map.of());
+
+    BlobCompactionJob job =
+        BlobCompactionPolicy.choose(state, false, budget(16 << 20, 16), Thresholds.DEFAULT).get(0);
+
+    assertThat(job.byShard(new Shards(16, 64)))
+        .allSatisfy(share -> assertThat(share.bytes()).isBetween(16L << 20, 32L << 20));
+  }
+
+  @Test
+  void filesAsLargeAsASliceAreNotJoined() {
+    var live = new BlobUsage(1, 16 << 20, 0, 0);
+    for (int i = 0; i < 300; i++) {
+      files.add(new BlobFile(i, "blobs" + i, 0, 0, 0, live.bytes(), live, null));
+    }
+    var state = new State(Map.of(), Map.of(SET, files), Map.of());
+
+    assertThat(BlobCompactionPolicy.choose(state, false, budget(1 << 30, 1), Thresholds.DEFAULT))
+        .isEmpty();
+  }
+
+  private static CompactionBudget budget(long bytesAShard, int shards) {
+    return new CompactionBudget(Long.MAX_VALUE, bytesAShard, new Shards(shards, 64));
   }
 
   private void add(long bytes) {

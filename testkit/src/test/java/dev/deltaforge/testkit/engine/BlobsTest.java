@@ -45,6 +45,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -73,6 +74,7 @@ class BlobsTest {
   private JobDriver driver;
   private final AtomicLong mapped = new AtomicLong();
   private Thresholds.Blobs sizes = Thresholds.Blobs.DEFAULT;
+  private Thresholds.Compaction compaction = Thresholds.Compaction.DEFAULT;
   private String boilerplate = "";
   private boolean areRunsLarge;
   private final AtomicLong shuffledBytes = new AtomicLong();
@@ -313,6 +315,42 @@ class BlobsTest {
     store.clean(1);
     assertThat(first).doesNotExist();
     assertExact();
+  }
+
+  @Test
+  void aRunMovesOnlyASliceOfALargeFileAndLaterRunsFinishIt() {
+    publish(0, PAGES, 1, 0);
+    long large = blobs().get(0).id();
+    publish(0, PAGES * 7 / 10, 2, 1);
+    useSlicesOf(8 << 10);
+    List<Long> left = new ArrayList<>(List.of(bodiesIn(large)));
+
+    for (int run = 0; run < 40 && bodiesIn(large) > 0; run++) {
+      publish(PAGES + run, PAGES + run + 1, 1, 0);
+      assertThat(left.get(run) - bodiesIn(large)).isBetween(1L, 8L);
+      left.add(bodiesIn(large));
+    }
+
+    assertThat(left).startsWith(60L).endsWith(0L);
+    assertExact();
+  }
+
+  @Test
+  void aPartitionWithManyBodiesGetsSeveralFiles() {
+    useSlicesOf(1 << 10);
+
+    publish(0, PAGES, 1, 0);
+
+    assertThat(blobs()).allSatisfy(file -> assertThat(file.bytes()).isLessThan(20 << 10));
+    assertExact();
+  }
+
+  private void useSlicesOf(long bytes) {
+    compaction = new Thresholds.Compaction(bytes, 6, 20, bytes, bytes, 0.7, 0.1, 0.5);
+  }
+
+  private long bodiesIn(long file) {
+    return BlobFile.usageOf(blobs().stream().filter(it -> it.id() == file).toList()).bodies();
   }
 
   @Test
@@ -762,7 +800,7 @@ class BlobsTest {
   private Runner runner() {
     Runner threads = new InterceptingRunner(new ThreadRunner(store.storage(), 1), this::attempt);
     return new WithThresholds(
-        threads, () -> areRunsLarge ? WithThresholds.ofLargeRuns(sizes) : WithThresholds.of(sizes));
+        threads, () -> areRunsLarge ? WithThresholds.ofLargeRuns(sizes) : WithThresholds.of(compaction, sizes));
   }
 
   private <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {

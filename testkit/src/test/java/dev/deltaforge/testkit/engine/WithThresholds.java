@@ -34,13 +34,17 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
 
   /** Returns these thresholds, and the usual others. */
   static Thresholds of(Thresholds.Blobs blobs) {
+    return of(Thresholds.Compaction.DEFAULT, blobs);
+  }
+
+  static Thresholds of(Thresholds.Compaction compaction, Thresholds.Blobs blobs) {
     Thresholds usual = Thresholds.DEFAULT;
     return new Thresholds(
         usual.layout(),
         usual.skew(),
         usual.topK(),
         usual.spills(),
-        usual.compaction(),
+        compaction,
         blobs,
         usual.fanOut(),
         usual.lists(),
@@ -63,17 +67,9 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
   }
 
   static Thresholds nothingOverdue() {
-    Thresholds usual = Thresholds.DEFAULT;
-    return new Thresholds(
-        usual.layout(),
-        usual.skew(),
-        usual.topK(),
-        usual.spills(),
+    return of(
         new Thresholds.Compaction(16 << 20, 6, 10_000, 32 << 20, 32 << 20, 0.7, 0.1, 10_000),
-        usual.blobs(),
-        usual.fanOut(),
-        usual.lists(),
-        usual.narrow());
+        Thresholds.Blobs.DEFAULT);
   }
 
   static Thresholds of(Thresholds others, Thresholds.FanOut fanOut) {

@@ -39,6 +39,9 @@ public final class BlobReader {
 
   private static final int MOST_PREFETCHED_BYTES = 1 << 20;
 
+  /** The open windows share about this much, since hundreds of files may lie over a partition. */
+  private static final int BYTES_OF_ALL_WINDOWS = 16 << 20;
+
   private final SegmentReader reader;
   private final Map<Long, BlobFile> byId = new HashMap<>();
   private final Map<Long, ReadAhead> windows = new HashMap<>();
@@ -171,7 +174,7 @@ public final class BlobReader {
   private void checkStoreHas(BlobPointer base) {
     if (reader.file(fileOf(base).file()).behindCopy().isPresent()) {
       ReadAhead original = windowOn(base, partition).behindCopy();
-      check(base, original.read(base.offset(), base.storedSize()), unpackedChecksum);
+      check(base, original.read(base, widestWindow()), unpackedChecksum);
       checkStoreHasDictionaryOf(base);
     }
   }
@@ -244,7 +247,7 @@ public final class BlobReader {
     BlobPointer pointer = BlobPointer.in(row, length);
     ReadAhead window = windowOn(pointer, Partitions.of(row));
     for (boolean retried = false; ; retried = true) {
-      ByteBuffer body = window.read(pointer.offset(), pointer.storedSize());
+      ByteBuffer body = window.read(pointer, widestWindow());
       if (isSound(body, pointer, row, length)) {
         return body;
       }
@@ -268,6 +271,10 @@ public final class BlobReader {
     CRC32C crc = new CRC32C();
     crc.update(stored.duplicate());
     return (int) crc.getValue();
+  }
+
+  private int widestWindow() {
+    return Math.min(MOST_READ_BYTES, BYTES_OF_ALL_WINDOWS / windows.size());
   }
 
   private ReadAhead windowOn(BlobPointer pointer, int wanted) {
@@ -325,14 +332,16 @@ public final class BlobReader {
       return behindCopy;
     }
 
-    /** Returns those bytes of the file. They are valid until the next call. */
-    ByteBuffer read(long offset, int size) {
-      if (size > MOST_READ_BYTES) {
+    /** Returns the stored body, which is valid until the next call. */
+    ByteBuffer read(BlobPointer body, int mostBytes) {
+      long offset = body.offset();
+      int size = body.storedSize();
+      if (size > mostBytes) {
         // Dozens of windows are open at once, so none may hold on to a huge body.
         return ByteBuffer.wrap(readInto(new byte[size], offset, size));
       }
       boolean close = offset >= lastEnd && offset - lastEnd <= (long) CLOSE_BODIES * size;
-      ahead = close ? (int) Math.min(MOST_READ_BYTES, 2L * ahead + size) : ahead / 4;
+      ahead = close ? (int) Math.min(mostBytes, 2L * ahead + size) : ahead / 4;
       lastEnd = offset + size;
       if (offset < windowOffset || lastEnd > windowOffset + windowSize) {
         fill(offset, size + (int) Math.max(0, Math.min(ahead, blobs.end() - lastEnd)));

@@ -54,6 +54,10 @@ public final class BlobWriter {
     append(from.stored(old, length), pointer.recordHash(), pointer.rawSize(), pointer.patch(), row);
   }
 
+  public long bytes() {
+    return usage.bytes();
+  }
+
   /** Returns what it has written so far. It may be named once the file is finished. */
   public BlobFile written() {
     return new BlobFile(
