@@ -1,6 +1,7 @@
 package dev.deltaforge.engine;
 
 import dev.deltaforge.engine.compaction.Compactor;
+import dev.deltaforge.engine.compaction.LongRounds;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.run.Explainer;
@@ -57,6 +58,7 @@ public final class Engine {
   private final Store store;
   private final Runner runner;
   private final Phases phases;
+  private final LongRounds longRounds;
 
   /** The next version, which background compaction began after the last run; or null. */
   private NextVersion prepared;
@@ -83,6 +85,12 @@ public final class Engine {
     this.store = store;
     this.runner = runner;
     this.phases = phases;
+    longRounds = new LongRounds(store);
+  }
+
+  /** Lets long compactions go on beside the runs. For a process that will make many. */
+  public void compactBesideRuns() {
+    longRounds.enable();
   }
 
   /** As {@link #run(JobSource, Mode, Progress)}, with one job and without progress reports. */
@@ -196,8 +204,24 @@ public final class Engine {
             });
     if (report.mode() != Mode.NONE) {
       progress.published(report);
+      startLongRoundIfDue(job, report.version());
     }
     return report;
+  }
+
+  private void startLongRoundIfDue(JobSource job, long head) {
+    if (!longRounds.isDue()) {
+      return;
+    }
+    try {
+      Runner beside = runner.backgroundInPlace();
+      var compactor =
+          new Compactor(beside, job.get(), store.partitions(), ProgressTracker.unwatched());
+      long bytes = longRounds.start(compactor, head, compactionBudget.get(), freeBytes());
+      compactionBudget.updateAndGet(budget -> Math.max(0, budget - bytes));
+    } catch (RuntimeException e) {
+      LOG.warn("Compaction could not start, and will be tried again: {}", e.toString());
+    }
   }
 
   /** Approved batches make a version of their own, so that later ones cannot hold them again. */
@@ -333,6 +357,10 @@ public final class Engine {
     if (choice.mode() == Mode.NONE) {
       return idleAt(head);
     }
+    if (choice.isFull()) {
+      // Its files may hold rows that this run is to erase.
+      longRounds.drop();
+    }
     boolean mayHaveSlices =
         !hasPublished
             || failedAfter == head.number()
@@ -378,6 +406,7 @@ public final class Engine {
         next.giveUp();
       }
       if (e instanceof DiskFullException) {
+        longRounds.drop();
         freeSpace(OpenDrafts::abandonAll);
       } else if (e.code() == ErrorCode.LOST_RACE) {
         lostAfter = head.number();
@@ -422,7 +451,7 @@ public final class Engine {
       overtaken.claim().close();
     }
     if (prepared == null) {
-      prepared = new NextVersion(store, head);
+      prepared = NextVersion.after(head, store, longRounds);
     }
     return prepared;
   }

@@ -3,6 +3,7 @@ package dev.deltaforge.engine;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.compaction.Compactor;
+import dev.deltaforge.engine.compaction.LongRounds;
 import dev.deltaforge.engine.input.Erasure;
 import dev.deltaforge.engine.input.LostInput;
 import dev.deltaforge.engine.input.PendingInput;
@@ -82,8 +83,19 @@ public final class NextVersion implements AutoCloseable {
   /** The state from which the run started, or its last slice. */
   private State lastStart;
 
-  NextVersion(Store store, Version base) {
-    this(store.draft(base), store.state(base.number()));
+  /** Those of the engine, if it has made this version. */
+  private Optional<LongRounds> longRounds = Optional.empty();
+
+  /** Starts the version after the head, with the long round that was meant for it. */
+  static NextVersion after(Version head, Store store, LongRounds longRounds) {
+    NextVersion next =
+        longRounds
+            .takeFor(head)
+            .map(round -> new NextVersion(round.draft(), round.state()))
+            .orElseGet(() -> new NextVersion(store.draft(head), store.state(head.number())));
+    next.longRounds = Optional.of(longRounds);
+    next.damage = longRounds.damageIn(next.state).orElse(null);
+    return next;
   }
 
   /** Starts from {@code state}, which for a branch's draft need not be that of its base. */
@@ -106,7 +118,8 @@ public final class NextVersion implements AutoCloseable {
     try {
       Optional<Destination> destination = begin(compactor);
       while (destination.isPresent() && left > 0) {
-        Optional<Compactor.Round> round = compactor.worthwhile(state(), left, destination.get());
+        Optional<Compactor.Round> round =
+            compactor.worthwhile(state(), left, destination.get(), longRounds.orElseThrow());
         if (round.isEmpty()) {
           settle();
           return 0;
@@ -182,7 +195,11 @@ public final class NextVersion implements AutoCloseable {
       RunResult compacted =
           isSettled()
               ? result.withDeadBytes(lastStart)
-              : result.withOverdueCompactions(start.run().compactor(), lastStart, destination());
+              : result.withOverdueCompactions(
+                  start.run().compactor(),
+                  lastStart,
+                  destination(),
+                  longRounds.orElseGet(() -> new LongRounds(start.store())));
       RunResult noted =
           compacted.storedAs(
               Erasure.notedIfFirst(start.state(), start.batches(), compacted.state()));
@@ -235,6 +252,7 @@ public final class NextVersion implements AutoCloseable {
     Store store = run.store();
     List<String> obstacles = new ArrayList<>();
     try {
+      store.openDrafts().abandonBeyond(draft.number());
       obstacles.addAll(phases.eraseRemnants(store, base));
       obstacles.addAll(store.remnants().erase(base, base.inputVersion() + batches.size()));
       RunReport report =

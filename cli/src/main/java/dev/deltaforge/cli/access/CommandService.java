@@ -187,6 +187,11 @@ public final class CommandService extends LocalService {
   }
 
   @Override
+  protected boolean makesManyRuns() {
+    return false;
+  }
+
+  @Override
   protected Runner background(Runner runner) {
     return runner;
   }

@@ -16,6 +16,10 @@ record CompactionJob(String set, List<Segment> segments, boolean moves) implemen
     return new CompactionJob(set, List.of(segment), true);
   }
 
+  static long bytesOf(List<CompactionJob> jobs) {
+    return jobs.stream().mapToLong(CompactionJob::bytes).sum();
+  }
+
   long bytes() {
     return Segment.bytesOf(segments);
   }

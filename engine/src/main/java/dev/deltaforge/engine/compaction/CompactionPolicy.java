@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.compaction;
 
-import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.model.State;
@@ -36,7 +35,7 @@ enum CompactionPolicy {
    * @param firstPartition the state may lack segments of earlier partitions, so none is judged
    */
   List<CompactionJob> choose(
-      State state, int firstPartition, CompactionBudget budget, Thresholds.Compaction thresholds) {
+      State state, int firstPartition, JobLimits limits, Thresholds.Compaction thresholds) {
     int leastDepth = this == OVERDUE ? thresholds.overdueDepth() : 0;
     double toleratedDeadShare =
         this == OVERDUE ? thresholds.overdueDeadShare() : thresholds.idleDeadShare();
@@ -46,11 +45,13 @@ enum CompactionPolicy {
         .forEach(
             (set, segments) ->
                 overlaps.addAll(OverlappingSegments.allOf(set, segments, firstPartition)));
-    CompactionSelection selection = new CompactionSelection(state, budget, thresholds.jobBytes());
+    CompactionSelection selection = new CompactionSelection(state, limits, thresholds.jobBytes());
     overlaps.stream()
         .filter(overlap -> overlap.depth() >= leastDepth)
         .sorted(Comparator.comparingInt(OverlappingSegments::depth).reversed())
-        .forEach(overlap -> selection.addWithNeighbours(overlap.set(), overlap.tier(thresholds)));
+        .forEach(
+            overlap ->
+                selection.addWithNeighbours(overlap.set(), overlap.tier(thresholds, limits)));
     empty(new DeadBytes(state).worthEmptying(state, toleratedDeadShare), state, selection);
     overlaps.stream()
         .filter(
@@ -124,16 +125,24 @@ enum CompactionPolicy {
      * none. If these are compacted, both the rewrites of a row and the segments that a lookup reads
      * grow only logarithmically.
      */
-    List<Segment> tier(Thresholds.Compaction thresholds) {
+    List<Segment> tier(Thresholds.Compaction thresholds, JobLimits limits) {
+      List<Segment> free =
+          limits.busy().isEmpty()
+              ? segments
+              : segments.stream().filter(it -> !limits.busy().contains(it)).toList();
       int count = 0;
       double lighter = 0;
-      for (int i = 0; i < depth(); lighter += segments.get(i++).bytesPerPartition()) {
+      long bytes = 0;
+      for (int i = 0; i < free.size(); lighter += free.get(i++).bytesPerPartition()) {
         int fanIn = thresholds.fanInFor(lighter, segments.get(depth() - 1).bytesPerPartition());
-        if (i + 1 >= fanIn && GROWTH * segments.get(i).bytesPerPartition() <= lighter) {
+        bytes += free.get(i).bytes();
+        if (i + 1 >= fanIn
+            && GROWTH * free.get(i).bytesPerPartition() <= lighter
+            && limits.admits(bytes)) {
           count = i + 1;
         }
       }
-      return segments.subList(0, count);
+      return free.subList(0, count);
     }
 
     /**
@@ -159,19 +168,19 @@ enum CompactionPolicy {
     private final long jobBytes;
     private final List<CompactionJob> jobs = new ArrayList<>();
     private final Set<Segment> taken = Collections.newSetFromMap(new IdentityHashMap<>());
-    private final CompactionBudget budget;
+    private final JobLimits limits;
 
-    CompactionSelection(State state, CompactionBudget budget, long jobBytes) {
+    CompactionSelection(State state, JobLimits limits, long jobBytes) {
       this.state = state;
-      this.jobBytes = jobBytes;
-      this.budget = budget;
+      this.jobBytes = Math.min(jobBytes, limits.mostBytes());
+      this.limits = limits;
     }
 
     void add(CompactionJob job) {
       if (canTake(job.segments())) {
         jobs.add(job);
         taken.addAll(job.segments());
-        budget.spend(job.middlePartition(), job.middlePartition(), job.bytes());
+        limits.budget().spend(job.middlePartition(), job.middlePartition(), job.bytes());
       }
     }
 
@@ -194,7 +203,7 @@ enum CompactionPolicy {
             && segment.lastPartition() <= last
             && segment.bytesPerPartition() <= 1.5 * heaviest
             && segment.bytes() <= room
-            && !taken.contains(segment)
+            && !isTaken(segment)
             && !chosen.contains(segment)) {
           all.add(segment);
           room -= segment.bytes();
@@ -209,12 +218,19 @@ enum CompactionPolicy {
     }
 
     private boolean canTake(List<Segment> segments) {
-      return leftFor(segments) > 0 && segments.stream().noneMatch(taken::contains);
+      return leftFor(segments) > 0
+          && segments.stream().noneMatch(this::isTaken)
+          && limits.admits(Segment.bytesOf(segments));
+    }
+
+    private boolean isTaken(Segment segment) {
+      return taken.contains(segment)
+          || (!limits.busy().isEmpty() && limits.busy().contains(segment));
     }
 
     private long leftFor(List<Segment> segments) {
       int partition = CompactionJob.middleOf(segments);
-      return budget.leftIn(partition, partition);
+      return limits.budget().leftIn(partition, partition);
     }
   }
 }

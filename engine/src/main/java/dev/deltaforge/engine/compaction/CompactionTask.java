@@ -17,7 +17,12 @@ import java.util.List;
 
 /** Runs some compaction jobs, and returns the segments that each one made. */
 record CompactionTask(
-    int shard, Shards shards, Destination destination, long segmentBytes, List<CompactionJob> jobs)
+    int shard,
+    Shards shards,
+    Destination destination,
+    long segmentBytes,
+    List<CompactionJob> jobs,
+    boolean holdsUpARun)
     implements Task<ArrayList<List<Segment>>> {
 
   /**

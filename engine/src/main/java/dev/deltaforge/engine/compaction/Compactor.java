@@ -8,15 +8,10 @@ import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.report.ShardRunner;
 import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.engine.state.CompactionBudget;
-import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.state.Destination;
-import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Thresholds;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.State;
-import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,10 +24,15 @@ import java.util.Optional;
 public final class Compactor {
   private static final long LEAST_BUDGET = 1 << 20;
 
+  /** A job is short if so many like it make one of the usual size. */
+  private static final int SHORT_JOBS_A_JOB = 4;
+
   private final Runner runner;
   private final Thresholds.Compaction thresholds;
   private final int partitions;
   private final ShardRunner shardRunner;
+  private boolean hasDoneALongRound;
+  private boolean isInARun;
 
   /** The compacted state, and how many bytes were read to make it. */
   public record Round(State state, long bytes) {}
@@ -49,53 +49,83 @@ public final class Compactor {
     return Math.max(LEAST_BUDGET, CompactionPolicy.BUDGET_FACTOR * bytesWritten);
   }
 
-  /** Does one round of the compactions that are worth doing, if there are any. */
-  public Optional<Round> worthwhile(State state, long budgetBytes, Destination destination) {
-    var round = new CompactionBudget(budgetBytes, thresholds.roundBytes(), finestShards(state));
-    List<CompactionJob> jobs = CompactionPolicy.WORTHWHILE.choose(state, 0, round, thresholds);
-    if (!jobs.isEmpty()) {
-      return Optional.of(new Round(run(jobs, state, destination), bytesOf(jobs)));
+  /** Does one round of the compactions that are worth doing in a pause, if there are any. */
+  public Optional<Round> worthwhile(
+      State state, long budgetBytes, Destination destination, LongRounds others) {
+    boolean mayBeLong = others.pausesSuffice();
+    Shards shards = finestShards(state);
+    var budget =
+        new CompactionBudget(
+            budgetBytes, mayBeLong ? thresholds.roundBytes() : shortBytes(), shards);
+    var limits =
+        new JobLimits(
+            budget, others.busy(), mayBeLong ? Long.MAX_VALUE : shortBytes(), others::want);
+    List<CompactionJob> jobs = CompactionPolicy.WORTHWHILE.choose(state, 0, limits, thresholds);
+    if (jobs.isEmpty()) {
+      InputCompaction bodies = InputCompaction.worthwhile(state, budget, runner.thresholds());
+      return bodies.isEmpty()
+          ? Optional.empty()
+          : Optional.of(new Round(run(bodies, state, destination), bodies.bytes()));
     }
-    InputCompaction bodies = InputCompaction.worthwhile(state, round, runner.thresholds());
-    return bodies.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new Round(run(bodies, state, destination), bodies.bytes()));
+    boolean isLong = jobs.stream().anyMatch(job -> job.bytes() > shortBytes());
+    try {
+      State compacted = merge(jobs, state, destination).replacing(state);
+      hasDoneALongRound |= isLong;
+      return Optional.of(new Round(compacted, CompactionJob.bytesOf(jobs)));
+    } finally {
+      if (isLong && !hasDoneALongRound) {
+        others.noteShortPause();
+      }
+    }
   }
 
   /**
    * Does in {@code next} the compactions that were overdue already in {@code kept}, the segments
-   * that it inherited. So no run waits for the compaction of what it wrote itself.
+   * that it inherited. So no run waits for the compaction of what it wrote itself. It leaves to
+   * {@code others} the jobs that would take longer than the run did.
    */
   public State overdue(
-      State kept, State next, List<Segment> written, long budgetBytes, Destination destination) {
+      State kept,
+      State next,
+      List<Segment> written,
+      long bytesWritten,
+      Destination destination,
+      LongRounds others) {
+    isInARun = true;
+    Optional<OverdueWindow> window = OverdueWindow.of(kept, written, partitions);
+    State judged = window.map(it -> it.partOf(kept)).orElse(kept);
+    State state = window.map(it -> it.passedIn(next)).orElse(next);
     Shards shards = finestShards(next);
-    long share = Math.max(thresholds.roundBytes(), budgetBytes / shards.count());
-    var budget = new CompactionBudget(budgetBytes, share, shards);
-    return OverdueWindow.of(kept, written, partitions)
-        .map(
-            window ->
-                overdue(
-                    window.partOf(kept),
-                    window.first(),
-                    window.passedIn(next),
-                    budget,
-                    destination))
-        .orElseGet(() -> overdue(kept, 0, next, budget, destination));
+    // Bodies are far quicker to write than rows are to merge, so they pay only for other bodies.
+    long forRows = budgetFor(Segment.bytesOf(written));
+    long longest =
+        others.isEnabled() ? Math.max(shortBytes(), forRows / shards.count()) : Long.MAX_VALUE;
+    var limits =
+        new JobLimits(overdueBudget(forRows, shards), others.busy(), longest, others::want);
+    int first = window.map(OverdueWindow::first).orElse(0);
+    List<CompactionJob> jobs = CompactionPolicy.OVERDUE.choose(judged, first, limits, thresholds);
+    if (!jobs.isEmpty()) {
+      state = merge(jobs, state, destination).replacing(state);
+    }
+    var left = overdueBudget(budgetFor(bytesWritten) - CompactionJob.bytesOf(jobs), shards);
+    return run(
+        InputCompaction.overdue(judged, state, left, runner.thresholds()), state, destination);
   }
 
-  private State overdue(
-      State kept,
-      int firstPartition,
-      State next,
-      CompactionBudget budget,
-      Destination destination) {
-    List<CompactionJob> jobs =
-        CompactionPolicy.OVERDUE.choose(kept, firstPartition, budget, thresholds);
-    State compacted = run(jobs, next, destination);
-    return run(
-        InputCompaction.overdue(kept, compacted, budget, runner.thresholds()),
-        compacted,
-        destination);
+  private CompactionBudget overdueBudget(long bytes, Shards shards) {
+    return new CompactionBudget(
+        bytes, Math.max(thresholds.roundBytes(), bytes / shards.count()), shards);
+  }
+
+  /** Returns the jobs of a round that no run will interrupt. */
+  List<CompactionJob> chooseLong(State state, long budgetBytes) {
+    var budget = new CompactionBudget(budgetBytes, thresholds.roundBytes(), finestShards(state));
+    return CompactionPolicy.WORTHWHILE.choose(state, 0, JobLimits.of(budget), thresholds);
+  }
+
+  /** Returns the size of a job that any run can wait for, and most pauses have room for. */
+  long shortBytes() {
+    return Math.max(1, thresholds.jobBytes() / SHORT_JOBS_A_JOB);
   }
 
   /**
@@ -110,7 +140,7 @@ public final class Compactor {
             (set, segments) ->
                 segments.forEach(
                     segment -> jobs.add(new CompactionJob(set, List.of(segment), false))));
-    run(jobs, state, Destination.NOWHERE);
+    var unused = merge(jobs, state, Destination.NOWHERE);
     run(InputCompaction.ofAll(state), state, Destination.NOWHERE);
   }
 
@@ -119,11 +149,8 @@ public final class Compactor {
     shardRunner.abandon();
   }
 
-  private State run(List<CompactionJob> jobs, State state, Destination destination) {
-    if (jobs.isEmpty()) {
-      return state;
-    }
-    Shards shards = shardsFor(bytesOf(jobs));
+  CompactedSegments merge(List<CompactionJob> jobs, State state, Destination destination) {
+    Shards shards = shardsFor(CompactionJob.bytesOf(jobs));
     Shards finest = finestShards(state);
     List<CompactionTask> tasks = new ArrayList<>();
     jobs.stream()
@@ -132,19 +159,16 @@ public final class Compactor {
             (shard, own) ->
                 tasks.add(
                     new CompactionTask(
-                        shard, finest, destination, thresholds.segmentBytes(), own)));
+                        shard, finest, destination, thresholds.segmentBytes(), own, isInARun)));
     String name = destination.equals(Destination.NOWHERE) ? "check the saved files" : "compact";
     List<ArrayList<List<Segment>>> made = shardRunner.run(name, shards.count(), tasks).results();
-    StateEdit edit = new StateEdit(state);
-    DeadBytes dead = new DeadBytes(state);
+    CompactedSegments compacted = new CompactedSegments();
     for (int task = 0; task < tasks.size(); task++) {
       for (int i = 0; i < tasks.get(task).jobs().size(); i++) {
-        CompactionJob job = tasks.get(task).jobs().get(i);
-        replace(job, made.get(task).get(i), edit);
-        dead.add(job.segments());
+        compacted.add(tasks.get(task).jobs().get(i), made.get(task).get(i));
       }
     }
-    return dead.notedIn(edit.finish());
+    return compacted;
   }
 
   private State run(InputCompaction bodies, State state, Destination destination) {
@@ -161,22 +185,5 @@ public final class Compactor {
 
   private Shards finestShards(State state) {
     return shardsFor(state.bytes());
-  }
-
-  private static long bytesOf(List<CompactionJob> jobs) {
-    return jobs.stream().mapToLong(CompactionJob::bytes).sum();
-  }
-
-  private static void replace(CompactionJob job, List<Segment> made, StateEdit edit) {
-    Digest read = Segment.digestOf(job.segments());
-    Digest written = Segment.digestOf(made);
-    if (!read.equals(written)) {
-      throw new DeltaForgeException(
-          ErrorCode.AUDIT_FAILED,
-          "The rows of %s in %s should add up to %s, but add up to %s. Nothing was published."
-              .formatted(job.set(), job.segments().get(0).file(), read, written));
-    }
-    edit.remove(job.set(), job.segments());
-    edit.add(job.set(), made);
   }
 }

@@ -4,6 +4,8 @@
  * be dropped at any time.
  *
  * <p>{@code CompactionPolicy} picks {@code CompactionJob}s, and {@code Compactor} runs them in
- * {@code CompactionTask}s and checks their digests.
+ * {@code CompactionTask}s and checks their digests. It does so in the pauses between runs. Without
+ * pauses, a run does the short jobs that are overdue, and {@code LongRounds} does the long ones
+ * beside the runs.
  */
 package dev.deltaforge.engine.compaction;

@@ -22,7 +22,11 @@ import java.util.Map;
  * their live bodies to a new file, and replaces each row with one that points there.
  */
 record BlobCompactionTask(
-    int shard, Destination destination, long segmentBytes, List<BlobCompactionJob> jobs)
+    int shard,
+    Destination destination,
+    long segmentBytes,
+    List<BlobCompactionJob> jobs,
+    boolean holdsUpARun)
     implements Task<BlobCompactionTask.Result> {
   private static final int ROWS_BETWEEN_CHECKS = 1 << 8;
 

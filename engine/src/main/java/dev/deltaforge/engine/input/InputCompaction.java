@@ -22,8 +22,10 @@ import java.util.stream.Stream;
 public final class InputCompaction {
   private final State state;
   private final List<BlobCompactionJob> jobs;
+  private final boolean isOverdue;
 
-  private InputCompaction(State state, List<BlobCompactionJob> jobs) {
+  private InputCompaction(State state, List<BlobCompactionJob> jobs, boolean isOverdue) {
+    this.isOverdue = isOverdue;
     this.state = state;
     this.jobs = jobs;
   }
@@ -32,7 +34,7 @@ public final class InputCompaction {
   public static InputCompaction worthwhile(
       State state, CompactionBudget budget, Thresholds thresholds) {
     return new InputCompaction(
-        state, BlobCompactionPolicy.choose(state, /* overdue= */ false, budget, thresholds));
+        state, BlobCompactionPolicy.choose(state, /* overdue= */ false, budget, thresholds), false);
   }
 
   /** Chooses what was overdue already in {@code kept}, to be done in the later {@code state}. */
@@ -40,7 +42,7 @@ public final class InputCompaction {
       State kept, State state, CompactionBudget budget, Thresholds thresholds) {
     List<BlobCompactionJob> jobs =
         BlobCompactionPolicy.choose(kept, /* overdue= */ true, budget, thresholds);
-    return new InputCompaction(state, jobs.stream().map(job -> job.in(state)).toList());
+    return new InputCompaction(state, jobs.stream().map(job -> job.in(state)).toList(), true);
   }
 
   /** Chooses all bodies. In a dry run, that checks each of them and each file's count. */
@@ -49,7 +51,7 @@ public final class InputCompaction {
     state
         .blobs()
         .forEach((set, files) -> all.add(BlobCompactionJob.of(state, set, files, Long.MAX_VALUE)));
-    return new InputCompaction(state, all);
+    return new InputCompaction(state, all, false);
   }
 
   public boolean isEmpty() {
@@ -79,7 +81,7 @@ public final class InputCompaction {
       }
       own.removeIf(job -> job.partitions().isEmpty());
       if (!own.isEmpty()) {
-        tasks.add(new BlobCompactionTask(shard, destination, segmentBytes, own));
+        tasks.add(new BlobCompactionTask(shard, destination, segmentBytes, own, isOverdue));
       }
     }
     return tasks;

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.compaction.Compactor;
+import dev.deltaforge.engine.compaction.LongRounds;
 import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.state.Destination;
@@ -111,11 +112,10 @@ public final class RunResult {
    * @param before the state that the run started from, before any rollback or backfill
    */
   public RunResult withOverdueCompactions(
-      Compactor compactor, State before, Destination destination) {
+      Compactor compactor, State before, Destination destination, LongRounds others) {
     long written = totals.bytesWritten();
     State noted = DeadBytes.noted(before, state);
-    State compacted =
-        compactor.overdue(kept, noted, written(), Compactor.budgetFor(written), destination);
+    State compacted = compactor.overdue(kept, noted, written(), written, destination, others);
     return new RunResult(State.EMPTY, compacted, choice, totals, tasks, prelude, laterBatches);
   }
 

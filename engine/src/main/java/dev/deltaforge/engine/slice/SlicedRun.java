@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.slice;
 
 import dev.deltaforge.api.graph.InputLayout;
+import dev.deltaforge.engine.compaction.LongRounds;
 import dev.deltaforge.engine.cost.CostModel;
 import dev.deltaforge.engine.input.MapShare;
 import dev.deltaforge.engine.input.PendingInput;
@@ -189,7 +190,11 @@ public final class SlicedRun {
     Position end = slice.end;
     List<String> small = slice.share.map(MapShare::smallInputs).orElse(List.of());
     RunResult compacted =
-        result.withOverdueCompactions(start.run().compactor(), lastStart(), start.destination());
+        result.withOverdueCompactions(
+            start.run().compactor(),
+            lastStart(),
+            start.destination(),
+            new LongRounds(start.store()));
     position = end;
     Prelude slices = result.addedTo(reached.summary().slices);
     reached = new Saved<>(compacted.state(), new Summary(slices, deferred, small));

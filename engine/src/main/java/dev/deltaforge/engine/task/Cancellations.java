@@ -205,6 +205,11 @@ public final class Cancellations {
     }
 
     @Override
+    public Runner backgroundInPlace() {
+      return new CancellableRunner(runner.backgroundInPlace());
+    }
+
+    @Override
     public int shards(long inputBytes, int partitions) {
       return runner.shards(inputBytes, partitions);
     }

@@ -85,6 +85,11 @@ public interface Runner extends AutoCloseable {
     return this;
   }
 
+  /** As {@link #background}, on the machines that cache the saved state, if there are any. */
+  default Runner backgroundInPlace() {
+    return background();
+  }
+
   /** Tells on which machine a shard's files will next be read. */
   interface ShardHosts {
     ShardHosts UNKNOWN = (shard, shards) -> Optional.empty();

@@ -22,5 +22,10 @@ public interface Task<R extends Serializable> extends Serializable {
     return false;
   }
 
+  /** Returns whether a run waits for it, so that it must not queue behind background work. */
+  default boolean holdsUpARun() {
+    return false;
+  }
+
   R run(TaskContext context);
 }

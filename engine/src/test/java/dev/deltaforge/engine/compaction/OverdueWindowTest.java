@@ -61,7 +61,7 @@ class OverdueWindowTest {
             CompactionPolicy.OVERDUE.choose(
                 part,
                 first,
-                new CompactionBudget(1 << 30, 1 << 30, new Shards(1, PARTITIONS)),
+                JobLimits.of(new CompactionBudget(1 << 30, 1 << 30, new Shards(1, PARTITIONS))),
                 Thresholds.Compaction.DEFAULT);
 
     assertThat(overdueFrom.apply(0)).isNotEmpty();

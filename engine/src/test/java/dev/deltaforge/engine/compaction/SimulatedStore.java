@@ -83,7 +83,8 @@ final class SimulatedStore {
     long bytes = 0;
     jobs++;
     var budget = new CompactionBudget(budgetBytes, budgetBytes, now);
-    for (CompactionJob job : policy.choose(state, 0, budget, Thresholds.Compaction.DEFAULT)) {
+    for (CompactionJob job :
+        policy.choose(state, 0, JobLimits.of(budget), Thresholds.Compaction.DEFAULT)) {
       String file = jobs + "-" + now.of(job.middlePartition()) + job.set().equals("0");
       edit.remove(job.set(), job.segments());
       edit.add(job.set(), cut(sum(job), 0, job.densityChanges(), now, file));

@@ -574,6 +574,10 @@ public class LocalService implements Service {
     return runner.background();
   }
 
+  protected boolean makesManyRuns() {
+    return true;
+  }
+
   /** Returns what writes an export to the folder {@code out}. */
   protected Exporter exporter(String out) {
     return plainExporter().keepingNewer();
@@ -592,6 +596,9 @@ public class LocalService implements Service {
       Runner foreground = cancellations.cancellable(runner);
       Runner background = cancellations.cancellable(background(runner));
       Engine engine = Lifecycle.engine(store, foreground, poison);
+      if (makesManyRuns()) {
+        engine.compactBesideRuns();
+      }
       held =
           new Connection(
               runner,

@@ -57,6 +57,11 @@ public final class OpenDrafts {
     ofOthers().stream().skip(1).forEach(this::abandon);
   }
 
+  /** Abandons the {@link FutureDraft}s of other processes that aim beyond this version. */
+  public void abandonBeyond(long version) {
+    ofOthers().stream().filter(it -> Folders.numberIn(it.name) > version).forEach(this::abandon);
+  }
+
   /** Abandons the drafts that have got no new file since then, and returns how many paths went. */
   int abandonIdleSince(Instant time) {
     return ofOthers().stream()

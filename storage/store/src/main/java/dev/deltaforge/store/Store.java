@@ -598,7 +598,21 @@ public final class Store implements AutoCloseable {
   /** Starts an attempt at the version after {@code base}. */
   public Draft draft(Version base) {
     logs.versions().prepareToPublish(clock.instant());
-    String name = Folders.uniqueName(numberAfter(base.number()));
+    return draft(base, Folders.uniqueName(numberAfter(base.number())));
+  }
+
+  /** Starts an attempt at a version whose base is yet to come. */
+  public FutureDraft futureDraft(long number) {
+    String name = Folders.uniqueName(number);
+    return new FutureDraft(
+        new DraftFolders(storage, drafts, name, ""),
+        base -> {
+          logs.versions().prepareToPublish(clock.instant());
+          return draft(base, name);
+        });
+  }
+
+  private Draft draft(Version base, String name) {
     DraftFolders folders = new DraftFolders(storage, drafts, name, base.id());
     return new Draft(folders, logs.versions(), limits, base, null);
   }

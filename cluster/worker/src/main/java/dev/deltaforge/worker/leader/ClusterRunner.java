@@ -175,6 +175,12 @@ public final class ClusterRunner implements Runner {
     return large().background();
   }
 
+  /** The workers have threads apart for work without a shuffle. */
+  @Override
+  public Runner backgroundInPlace() {
+    return smallShards() > 0 ? this : background();
+  }
+
   @Override
   public Runner placedBy(ShardHosts hosts) {
     return large.placedBy(hosts);

@@ -139,7 +139,9 @@ public final class WorkerWorkflow implements Workflow {
   /** Returns what the attempts of a stage share. */
   Messages.Work workFor(Stage<?> stage) {
     // Work without a shuffle is compaction or the like, behind which no run should queue.
-    return crew.isAlone() || shuffles(stage) ? work : work.inBackground();
+    return crew.isAlone() || shuffles(stage) || stage.tasks().get(0).holdsUpARun()
+        ? work
+        : work.inBackground();
   }
 
   boolean shuffles(Stage<?> stage) {
