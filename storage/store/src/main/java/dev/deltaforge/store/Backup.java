@@ -293,9 +293,10 @@ record Backup(
 
   /** Returns the newest version in the copied logs, and ends the halt. */
   private Version copyLogsAndBatches(FolderCopier copier, Pin halt) {
-    try (halt) {
+    try (RenewingPin unused = new RenewingPin(halt)) {
       for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
         halt.renew(RenewingPin.LEASE);
+        BooleanSupplier hasHeld = halt.holdsFromNow();
         ArchivedIds ids = logs.retentionState().get().ids();
         // No pin holds the files of a job that is replaced before it has made a version.
         Optional<String> deployment = deployment();
@@ -303,7 +304,7 @@ record Backup(
             copyLogsOnce(
                 copier,
                 () ->
-                    halt.hasHeld()
+                    hasHeld.getAsBoolean()
                         && logs.retentionState().get().ids().equals(ids)
                         && deployment().equals(deployment));
         if (head.isPresent()) {

@@ -7,6 +7,8 @@ import dev.deltaforge.store.metadata.RetentionState;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps a version, and all after it, from expiring, in every process. The lease frees the version
@@ -23,6 +25,9 @@ public final class Pin implements AutoCloseable {
   private final long version;
   private final String name;
   private final Scope scope;
+
+  /** Rises before each renewal that finds the pin gone, and so would hide that it had lapsed. */
+  private final AtomicLong takes = new AtomicLong();
 
   /** How far the clock has been seen to be behind the storage's. */
   private volatile Duration slowBy = Duration.ZERO;
@@ -62,9 +67,10 @@ public final class Pin implements AutoCloseable {
     return new Pin(retentionState, releaser, clock, version, Scope.STORE);
   }
 
-  /** Returns whether every clean-up since the last renewal has honoured this pin. */
-  boolean hasHeld() {
-    return retentionState.get().pins().containsKey(name);
+  /** Returns a test of whether every clean-up from now on has honoured this pin. */
+  BooleanSupplier holdsFromNow() {
+    long before = takes.get();
+    return () -> retentionState.get().pins().containsKey(name) && takes.get() == before;
   }
 
   /** Returns a record of its store, or of a copy, without this pin. */
@@ -96,7 +102,13 @@ public final class Pin implements AutoCloseable {
             null,
             lease.toSeconds(),
             null);
-    retentionState.update(before -> before.withPin(name, next)).checkKept(version);
+    retentionState
+        .update(
+            before -> {
+              takes.addAndGet(before.pins().containsKey(name) ? 0 : 1);
+              return before.withPin(name, next);
+            })
+        .checkKept(version);
   }
 
   @Override

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -333,6 +334,23 @@ class BackupTest extends OnAnyDisk {
       struck = writer.head().number() > 3;
       assertUsable(Store.open(spare.connect()), List.of("pending"));
     }
+  }
+
+  @Test
+  void aRenewalKeepsTheHaltButDoesNotHideThatItHadLapsed() {
+    Disk disk = newDisk(0);
+    Store store = Store.create(disk.connect(), 1);
+    advance(store, "word", 2);
+    Pin halt = store.kept().pin(1, Duration.ofDays(1)).halting();
+    halt.renew(RenewingPin.LEASE);
+    BooleanSupplier hasHeld = halt.holdsFromNow();
+
+    halt.renew(RenewingPin.LEASE);
+    assertThat(hasHeld.getAsBoolean()).isTrue();
+
+    halt.close();
+    halt.renew(RenewingPin.LEASE);
+    assertThat(hasHeld.getAsBoolean()).isFalse();
   }
 
   @Test

@@ -12,7 +12,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.function.Function;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +40,10 @@ public record FolderCopier(
   private static final int TRIES = 4;
   private static final int CHUNK_BYTES = 4 << 20;
 
+  /** One for each chunk in memory. A bucket's writer holds several times as much beside it. */
+  private static final Semaphore CHUNKS =
+      new Semaphore((int) Math.min(64, 1 + Runtime.getRuntime().maxMemory() / CHUNK_BYTES / 16));
+
   /** Starts the name of an empty file that is in a bucket until a delete is known to have ended. */
   private static final String DELETING = "delete-under-way-";
 
@@ -54,8 +58,42 @@ public record FolderCopier(
     }
   }
 
+  /** A path of the source, and its place in the target. */
+  private record Move(String from, String to) {}
+
+  /** What is left to do below a path, and whether that path was there. */
+  private record Step(boolean isWhole, List<Move> children) {
+    static Step of(boolean isWhole) {
+      return new Step(isWhole, List.of());
+    }
+  }
+
   /** Makes a path of the target like one of the source. Returns false if a file went meanwhile. */
   public boolean update(String from, String to) {
+    Step top = step(new Move(from, to));
+    boolean isWhole = top.isWhole;
+    List<Move> level = top.children;
+    if (!isWide(from)) {
+      for (Move child : level) {
+        isWhole &= update(child.from, child.to);
+      }
+      return isWhole;
+    }
+    // Level by level, since one folder may have nearly all files. A local disk makes no calls at
+    // once.
+    Storage remote = source.location().contains("://") ? source : target;
+    while (!level.isEmpty()) {
+      List<Step> steps = remote.each(level, this::step);
+      isWhole &= steps.stream().allMatch(Step::isWhole);
+      level = steps.stream().flatMap(it -> it.children.stream()).toList();
+    }
+    return isWhole;
+  }
+
+  /** Copies a file, or makes a folder ready for its children. */
+  private Step step(Move move) {
+    String from = move.from;
+    String to = move.to;
     OptionalLong size = source.size(from);
     if (size.isPresent()) {
       OptionalLong copied = target.size(to);
@@ -64,15 +102,15 @@ public record FolderCopier(
           copied.isPresent()
               && inUse.isPresent()
               && (inUse.get().contains(to) || copied.getAsLong() > size.getAsLong());
-      return stays || size.equals(copied) || copy(from, to, size.getAsLong(), TRIES);
+      return Step.of(stays || size.equals(copied) || copy(from, to, size.getAsLong(), TRIES));
     }
     if (leftOut.test(from)) {
-      return true;
+      return Step.of(true);
     }
     Set<String> names = namesIn(from);
     // A bucket has no top folder while that would be empty.
     if (!Folders.DATA.contains(from) && source.stamp(from).isEmpty()) {
-      return false;
+      return Step.of(false);
     }
     target.prepare(to);
     if (!isData(to) || (ownsTarget && !target.hasLateRequests())) {
@@ -82,16 +120,13 @@ public record FolderCopier(
               .map((to + "/")::concat)
               .toList());
     }
-    Function<String, Boolean> child = name -> update(from + "/" + name, to + "/" + name);
-    List<Boolean> whole =
-        isWide(from) ? source.each(List.copyOf(names), child) : names.stream().map(child).toList();
-    return !whole.contains(false);
+    return new Step(
+        true, names.stream().map(it -> new Move(from + "/" + it, to + "/" + it)).toList());
   }
 
   /**
-   * Returns whether several of a folder's children may be copied at once. That is so at one level
-   * of each tree: for the entries of a log's epoch, and otherwise for the top folder. Logs and
-   * their epochs are still copied in order.
+   * Returns whether all that is below a folder may be copied at once. That is so for a log's epoch,
+   * and otherwise for the top folder. Logs and their epochs are still copied in order.
    */
   private static boolean isWide(String folder) {
     return folder.split("/").length == (folder.startsWith(Folders.LOGS) ? 3 : 1);
@@ -127,15 +162,19 @@ public record FolderCopier(
 
   /** Creates a file with the first {@code size} bytes of another. */
   static void copyFile(FileIO source, String from, FileIO target, String to, long size) {
-    byte[] chunk = new byte[(int) Math.min(size, CHUNK_BYTES)];
+    int chunks = size > CHUNK_BYTES ? 1 : 0;
+    CHUNKS.acquireUninterruptibly(chunks);
     try (OpenFile in = source.open(from);
         NewFile out = target.create(to)) {
+      byte[] chunk = new byte[(int) Math.min(size, CHUNK_BYTES)];
       for (long position = 0; position < size; position += chunk.length) {
         int length = (int) Math.min(chunk.length, size - position);
         in.read(position, chunk, 0, length);
         out.write(chunk, 0, length);
       }
       out.finish();
+    } finally {
+      CHUNKS.release(chunks);
     }
   }
 

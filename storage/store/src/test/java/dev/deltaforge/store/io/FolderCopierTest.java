@@ -14,8 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FolderCopierTest {
   @Test
-  void uploadsAndTheEntriesOfOneEpochAreOfferedTogether(@TempDir Path from, @TempDir Path to)
-      throws IOException {
+  void theFilesOfAllUploadsAndTheEntriesOfOneEpochAreOfferedTogether(
+      @TempDir Path from, @TempDir Path to) throws IOException {
     List<String> files =
         List.of(
             "uploads/a/x", "uploads/a/y", "uploads/b/x", "logs/l/0/1", "logs/l/0/2", "logs/l/1/3");
@@ -23,24 +23,24 @@ class FolderCopierTest {
       Files.createDirectories(from.resolve(file).getParent());
       Files.writeString(from.resolve(file), file);
     }
-    List<Object> groups = new ArrayList<>();
-    Storage source = noting(groups, new LocalStorage(from));
+    List<Integer> groups = new ArrayList<>();
+    Storage target = noting(groups, new LocalStorage(to));
     FolderCopier copier =
-        new FolderCopier(source, new LocalStorage(to), path -> false, Optional.empty(), true);
+        new FolderCopier(new LocalStorage(from), target, path -> false, Optional.empty(), true);
 
     assertThat(copier.update("uploads", "uploads")).isTrue();
     assertThat(copier.update("logs", "logs")).isTrue();
 
-    assertThat(groups).containsExactly(List.of("a", "b"), List.of("1", "2"), List.of("3"));
+    assertThat(groups).containsExactly(2, 3, 2, 1);
     files.forEach(file -> assertThat(to.resolve(file)).hasContent(file));
   }
 
-  /** Notes the names of each call to {@link Storage#each}. */
-  private static Storage noting(List<Object> groups, Storage real) {
+  /** Notes the size of each call to {@link Storage#each}. */
+  private static Storage noting(List<Integer> groups, Storage real) {
     return Intercepted.storage(
         (proxy, method, arguments) -> {
           if (method.getName().equals("each")) {
-            groups.add(arguments[0]);
+            groups.add(((List<?>) arguments[0]).size());
           }
           return method.invoke(real, arguments);
         });
