@@ -2,10 +2,7 @@ package dev.deltaforge.engine.compaction;
 
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.state.StateEdit;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.State;
-import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,14 +19,7 @@ final class CompactedSegments {
   private record Done(CompactionJob job, List<Segment> made) {}
 
   void add(CompactionJob job, List<Segment> made) {
-    Digest read = Segment.digestOf(job.segments());
-    Digest written = Segment.digestOf(made);
-    if (!read.equals(written)) {
-      throw new DeltaForgeException(
-          ErrorCode.AUDIT_FAILED,
-          "The rows of %s in %s should add up to %s, but add up to %s. Nothing was published."
-              .formatted(job.set(), job.segments().get(0).file(), read, written));
-    }
+    job.checkSumIs(Segment.digestOf(made));
     done.add(new Done(job, made));
   }
 

@@ -1,5 +1,8 @@
 package dev.deltaforge.engine.compaction;
 
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Segment;
 import java.io.Serializable;
 import java.util.BitSet;
@@ -22,6 +25,16 @@ record CompactionJob(String set, List<Segment> segments, boolean moves) implemen
 
   long bytes() {
     return Segment.bytesOf(segments);
+  }
+
+  void checkSumIs(Digest found) {
+    Digest expected = Segment.digestOf(segments);
+    if (!expected.equals(found)) {
+      throw new DeltaForgeException(
+          ErrorCode.AUDIT_FAILED,
+          "The rows of %s in %s should add up to %s, but add up to %s. Nothing was published."
+              .formatted(set, segments.get(0).file(), expected, found));
+    }
   }
 
   /** Returns a partition that the job's rows lie around. */

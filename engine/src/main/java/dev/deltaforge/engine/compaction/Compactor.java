@@ -15,6 +15,7 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -140,7 +141,15 @@ public final class Compactor {
             (set, segments) ->
                 segments.forEach(
                     segment -> jobs.add(new CompactionJob(set, List.of(segment), false))));
-    var unused = merge(jobs, state, Destination.NOWHERE);
+    Shards shards = shardsFor(state.bytes());
+    List<DigestTask> tasks = new ArrayList<>();
+    byShard(jobs, shards).forEach((shard, own) -> tasks.add(new DigestTask(shard, own)));
+    var found = shardRunner.run("check the saved files", shards.count(), tasks).results();
+    for (int task = 0; task < tasks.size(); task++) {
+      for (int i = 0; i < found.get(task).size(); i++) {
+        tasks.get(task).jobs().get(i).checkSumIs(found.get(task).get(i));
+      }
+    }
     run(InputCompaction.ofAll(state), state, Destination.NOWHERE);
   }
 
@@ -153,15 +162,14 @@ public final class Compactor {
     Shards shards = shardsFor(CompactionJob.bytesOf(jobs));
     Shards finest = finestShards(state);
     List<CompactionTask> tasks = new ArrayList<>();
-    jobs.stream()
-        .collect(groupingBy(job -> shards.of(job.middlePartition())))
+    byShard(jobs, shards)
         .forEach(
             (shard, own) ->
                 tasks.add(
                     new CompactionTask(
                         shard, finest, destination, thresholds.segmentBytes(), own, isInARun)));
-    String name = destination.equals(Destination.NOWHERE) ? "check the saved files" : "compact";
-    List<ArrayList<List<Segment>>> made = shardRunner.run(name, shards.count(), tasks).results();
+    List<ArrayList<List<Segment>>> made =
+        shardRunner.run("compact", shards.count(), tasks).results();
     CompactedSegments compacted = new CompactedSegments();
     for (int task = 0; task < tasks.size(); task++) {
       for (int i = 0; i < tasks.get(task).jobs().size(); i++) {
@@ -169,6 +177,11 @@ public final class Compactor {
       }
     }
     return compacted;
+  }
+
+  private static Map<Integer, List<CompactionJob>> byShard(
+      List<CompactionJob> jobs, Shards shards) {
+    return jobs.stream().collect(groupingBy(job -> shards.of(job.middlePartition())));
   }
 
   private State run(InputCompaction bodies, State state, Destination destination) {

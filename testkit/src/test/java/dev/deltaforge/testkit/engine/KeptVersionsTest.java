@@ -331,7 +331,7 @@ class KeptVersionsTest {
   @MethodSource("longReads")
   void aLongReadSurvivesTheLossOfItsFiles(String read) throws IOException {
     AtomicReference<Runnable> beforeTask = new AtomicReference<>();
-    String cutInto = read.equals("export") ? "ExportTask" : "CompactionTask";
+    String cutInto = read.equals("export") ? "ExportTask" : "DigestTask";
     Store store = Drivers.newStore(folder, 4);
     Runner runner = interrupted(store, cutInto, beforeTask);
     try (JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner)) {

@@ -1,0 +1,33 @@
+package dev.deltaforge.engine.compaction;
+
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.zset.Cursor;
+import dev.deltaforge.zset.Digest;
+import dev.deltaforge.zset.SegmentReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the rows of jobs with one segment each, and returns what each adds up to. */
+record DigestTask(int shard, List<CompactionJob> jobs) implements Task<ArrayList<Digest>> {
+  private static final int ROWS_BETWEEN_CHECKS = 1 << 10;
+
+  @Override
+  public ArrayList<Digest> run(TaskContext context) {
+    ArrayList<Digest> digests = new ArrayList<>();
+    try (SegmentReader reader = new SegmentReader(context.files())) {
+      for (CompactionJob job : jobs) {
+        Digest.Sum sum = new Digest.Sum();
+        long count = 0;
+        for (Cursor rows = reader.cursor(job.segments().get(0)); rows.next(); ) {
+          if (count++ % ROWS_BETWEEN_CHECKS == 0) {
+            context.checkWanted();
+          }
+          sum.add(rows.row(), rows.length(), rows.weight());
+        }
+        digests.add(sum.digest());
+      }
+    }
+    return digests;
+  }
+}
