@@ -2,12 +2,12 @@ package dev.deltaforge.engine.compaction;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.deltaforge.engine.input.CompactionBudget;
 import dev.deltaforge.engine.input.InputCompaction;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.report.ShardRunner;
 import dev.deltaforge.engine.shuffle.Shards;
-import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Thresholds;

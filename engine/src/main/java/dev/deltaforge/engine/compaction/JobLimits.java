@@ -1,6 +1,6 @@
 package dev.deltaforge.engine.compaction;
 
-import dev.deltaforge.engine.state.CompactionBudget;
+import dev.deltaforge.engine.input.CompactionBudget;
 import dev.deltaforge.zset.Segment;
 import java.util.Set;
 

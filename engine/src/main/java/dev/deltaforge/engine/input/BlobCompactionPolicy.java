@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.input;
 
-import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.blob.BlobFile;

@@ -2,7 +2,6 @@ package dev.deltaforge.engine.input;
 
 import dev.deltaforge.engine.report.ShardRunner;
 import dev.deltaforge.engine.shuffle.Shards;
-import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.StateEdit;

@@ -2,8 +2,8 @@ package dev.deltaforge.engine.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.engine.input.CompactionBudget;
 import dev.deltaforge.engine.shuffle.Shards;
-import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Digest;

@@ -1,8 +1,8 @@
 package dev.deltaforge.engine.compaction;
 
 import dev.deltaforge.engine.compaction.CompactionPolicy.OverlappingSegments;
+import dev.deltaforge.engine.input.CompactionBudget;
 import dev.deltaforge.engine.shuffle.Shards;
-import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Thresholds;

@@ -3,7 +3,6 @@ package dev.deltaforge.engine.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.engine.shuffle.Shards;
-import dev.deltaforge.engine.state.CompactionBudget;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobFile.BlobUsage;

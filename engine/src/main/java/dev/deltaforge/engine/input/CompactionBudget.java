@@ -1,4 +1,4 @@
-package dev.deltaforge.engine.state;
+package dev.deltaforge.engine.input;
 
 import dev.deltaforge.engine.shuffle.Shards;
 
