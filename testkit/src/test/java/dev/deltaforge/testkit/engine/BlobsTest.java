@@ -800,7 +800,11 @@ class BlobsTest {
   private Runner runner() {
     Runner threads = new InterceptingRunner(new ThreadRunner(store.storage(), 1), this::attempt);
     return new WithThresholds(
-        threads, () -> areRunsLarge ? WithThresholds.ofLargeRuns(sizes) : WithThresholds.of(compaction, sizes));
+        threads,
+        () ->
+            areRunsLarge
+                ? WithThresholds.ofLargeRuns(sizes)
+                : WithThresholds.of(compaction, sizes));
   }
 
   private <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
