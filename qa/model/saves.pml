@@ -15,7 +15,7 @@
 #define WHOLE 2
 #define TORN 3
 
-byte file[5];  /* 0 and 1 are the maps' own, and the others are copies. */
+byte file[4];  /* 0 and 1 are the maps' own, and the others are copies. */
 bool known[2]; /* Whether a worker remembers its map's write. */
 byte winner = NONE;
 byte named = NONE;
@@ -33,7 +33,7 @@ active [2] proctype Map() {
   known[_pid] = false
 }
 
-active [3] proctype LastStage() {
+active [2] proctype LastStage() {
   byte worker, name;
   winner != NONE;
   if
