@@ -56,7 +56,8 @@ public record QuotedKeys(Store store) {
     List<VersionLog.Inline> entries = store.remnants().entriesBeside(number);
     if (entries.isEmpty()
         || store.kept().oldest() < entries.get(entries.size() - 1).version().number()
-        || !quoteOthersThan(entries, store.version(number).report(), store.state(number))) {
+        || !store.atHead(
+            head -> quoteOthersThan(entries, head.report(), store.state(head.number())))) {
       return;
     }
     for (Version head = store.head();

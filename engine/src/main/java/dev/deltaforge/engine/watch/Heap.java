@@ -48,23 +48,27 @@ public final class Heap {
    * the reserve. Call it before anything that allocates.
    */
   public static boolean ranOut(Throwable thrown) {
-    Throwable lack = lackOfMemoryIn(thrown);
+    Throwable lack = lackOfMemoryIn(thrown, /* asksTheJob= */ true);
     return lack != null && isAboutHeap(lack.getMessage());
   }
 
-  /** As {@link #ranOut}, for any kind of memory. */
+  /**
+   * As {@link #ranOut}, for any kind of memory and for a hook. It calls no {@code getCause} of the
+   * job's, which might reach a hook again. What such an exception wraps has passed one already.
+   */
   static boolean isOutOfMemory(Throwable thrown) {
-    return lackOfMemoryIn(thrown) != null;
+    return lackOfMemoryIn(thrown, /* asksTheJob= */ false) != null;
   }
 
-  private static Throwable lackOfMemoryIn(Throwable thrown) {
+  private static Throwable lackOfMemoryIn(Throwable thrown, boolean asksTheJob) {
     Throwable cause = thrown;
     for (int depth = 0; cause != null && depth < DEEPEST_CAUSE; depth++) {
       if (cause instanceof OutOfMemoryError) {
         reserve = null;
         return cause;
       }
-      cause = cause.getCause();
+      boolean mayAsk = asksTheJob || !(cause.getClass().getClassLoader() instanceof JobClasses);
+      cause = mayAsk ? cause.getCause() : null;
     }
     return null;
   }

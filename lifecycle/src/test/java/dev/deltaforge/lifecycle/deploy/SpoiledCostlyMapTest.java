@@ -63,7 +63,10 @@ class SpoiledCostlyMapTest {
         "try { return CompletableFuture.supplyAsync(() -> fills(id), Runnable::run).join(); }"
             + " catch (CompletionException e) { return \"wrong\"; }",
         "return CompletableFuture.supplyAsync(() -> fills(id), Runnable::run)"
-            + ".exceptionally(e -> \"wrong\").join();"
+            + ".exceptionally(e -> \"wrong\").join();",
+        "class Odd extends RuntimeException { Throwable of(Throwable it) { return null; }"
+            + " public Throwable getCause() { return of(this); } }"
+            + " try { throw new Odd(); } catch (RuntimeException e) { return fills(id); }"
       })
   void aFallbackForALackOfMemoryIsNotSaved(String call) throws IOException {
     String source =
