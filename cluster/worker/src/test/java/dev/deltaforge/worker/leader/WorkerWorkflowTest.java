@@ -197,7 +197,7 @@ class WorkerWorkflowTest {
   @Test
   void aSpareTakesALongTaskThatQueuesOnThePartner() throws IOException {
     addSpares(1);
-    CompletableFuture<Integer> onTheSpare = new CompletableFuture<>();
+    CompletableFuture<Integer> onTheSpare = bounded();
     during =
         (task, context) -> {
           if (machineOf(context) == 4) {
@@ -217,7 +217,7 @@ class WorkerWorkflowTest {
 
   @Test
   void anOwnerThatWasBusyForAMomentTakesItsQueuedTaskBack() {
-    CompletableFuture<Void> onTheOwner = new CompletableFuture<>();
+    CompletableFuture<Void> onTheOwner = bounded();
     try (Workflow workflow = open()) {
       Standing owner = pool.to(members.get(2).address()).standing();
       owner.began(0, 0);
@@ -756,6 +756,11 @@ class WorkerWorkflowTest {
         before = now) {
       LockSupport.parkNanos(1_000_000_000);
     }
+  }
+
+  /** Returns one that fails the tasks that wait for it in vain, so that the machines can close. */
+  private static <T> CompletableFuture<T> bounded() {
+    return new CompletableFuture<T>().orTimeout(200, TimeUnit.SECONDS);
   }
 
   private static void awaitThat(BooleanSupplier condition) {
