@@ -18,6 +18,7 @@ None of the changes below has run on many machines yet.
 | Without a median, all were hedged after 10 s | One at a time, on an idle worker | [A bug](bugs/every-task-of-a-long-stage-gets-a-second-attempt.md) |
 | The leader ordered each retry | The worker makes the first itself, and tells the leader | A process's first failure took 54 ms of CPU time to serialize, and the second 2 ms. At 1%, a worker fails once in 12 ticks |
 | Relays passed pieces on after the barrier | They do so when their column of √n tasks has ended | The second hop and its 400 orders overlap the stage's tail. The leader's check of where each piece lies became one loop |
+| A third of all pieces had both places in one zone, so its loss started the run again | On the grid, a column's tasks are of one zone, and its relays of others | Large runs now stay on the pairs, and a new start would cost them minutes. To displace only the relays that clash would have sent two thirds more parcels |
 | Each field of a message was boxed, tagged and looked up | Numbers are written as they are, and a class is named once | Encoding and decoding were a third of the leader's CPU time |
 | Each worker got its whole list of files whenever one came or went | Only the one that came does | |
 

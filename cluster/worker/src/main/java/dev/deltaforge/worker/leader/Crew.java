@@ -22,6 +22,11 @@ public interface Crew extends AutoCloseable {
     return Integer.MAX_VALUE;
   }
 
+  /** Returns a worker's zone, which may be empty. */
+  default String zoneOf(Connection worker) {
+    return "";
+  }
+
   /** Returns the most workers that send to each other directly. */
   default int gridAbove() {
     return Integer.MAX_VALUE;

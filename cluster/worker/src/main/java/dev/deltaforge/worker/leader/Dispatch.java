@@ -7,7 +7,6 @@ import dev.deltaforge.worker.task.Routes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +34,7 @@ final class Dispatch {
   private final Map<Connection, Integer> ranks = new HashMap<>();
 
   // Most rounds start nothing, so these are made on demand.
-  private List<Connection> hosts;
-  private int groups;
+  private Grid grid;
   private List<Sender> senders;
 
   Dispatch(WorkerWorkflow workflow, Stage<?> stage, IntFunction<Optional<Connection>> hostOf) {
@@ -49,25 +47,24 @@ final class Dispatch {
   Routes<Connection> routes(int shard, Connection worker, Connection partner) {
     if (stage.sendsTo().isEmpty()) {
       return Routes.none(workflow.shards);
-    } else if (hosts == null) {
-      hosts =
+    } else if (grid == null) {
+      List<Connection> hosts =
           IntStream.range(0, workflow.shards)
               .mapToObj(hostOf)
               .map(it -> it.orElse(worker))
               .toList();
       hosts.forEach(workflow::use);
-      boolean isWide = new HashSet<>(hosts).size() > workflow.crew.gridAbove();
-      groups = isWide ? (int) Math.ceil(Math.sqrt(hosts.size())) : hosts.size();
+      grid = new Grid(workflow.crew, hosts);
     }
     Optional.ofNullable(partner).ifPresent(workflow::use);
-    return Routes.over(hosts, groups, shard, worker, partner);
+    return grid.routes(shard, worker, partner);
   }
 
   /** Returns the stage's relays, if these attempts send over a grid. */
   Optional<Relays> relays() {
-    return hosts == null || groups == hosts.size()
-        ? Optional.empty()
-        : Optional.of(new Relays(workflow.id, stage, hosts, groups));
+    return Optional.ofNullable(grid)
+        .filter(Grid::hasTwoHops)
+        .map(it -> new Relays(workflow.id, stage, it));
   }
 
   /**

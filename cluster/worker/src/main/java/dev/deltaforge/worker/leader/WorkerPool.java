@@ -97,11 +97,20 @@ public final class WorkerPool implements AutoCloseable {
     Duration patience = System.nanoTime() - patientUntilNanos < 0 ? LONG_PATIENCE : PATIENCE;
     Map<Address, Integer> threads = new HashMap<>();
     pairs.owners().forEach(owner -> threads.merge(owner, 1, Integer::sum));
-    listed.get().forEach(member -> threads.put(member.address(), member.threads()));
+    Map<Address, String> zones = new HashMap<>();
+    for (Member member : listed.get()) {
+      threads.put(member.address(), member.threads());
+      zones.put(member.address(), member.zone());
+    }
     return new Crew() {
       @Override
       public int threads(Connection worker) {
         return threads.getOrDefault(worker.address(), 1);
+      }
+
+      @Override
+      public String zoneOf(Connection worker) {
+        return zones.getOrDefault(worker.address(), "");
       }
 
       @Override

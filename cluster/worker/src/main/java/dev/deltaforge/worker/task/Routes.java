@@ -1,6 +1,5 @@
 package dev.deltaforge.worker.task;
 
-import dev.deltaforge.engine.shuffle.Shards;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,27 +20,6 @@ public record Routes<T>(List<T> places, int shards) implements Serializable {
     List<T> nowhere = new ArrayList<>();
     nowhere.add(null);
     return new Routes<>(nowhere, shards);
-  }
-
-  /**
-   * Returns the routes from {@code maker}, which runs shard {@code from}. What it would push to
-   * itself goes to its partner, so that each piece is in two places.
-   *
-   * @param hosts the worker of each shard
-   */
-  public static <T> Routes<T> over(List<T> hosts, int groups, int from, T maker, T partner) {
-    List<T> places = new ArrayList<>(groups);
-    int column = columnOf(from, groups, hosts.size());
-    for (int group = 0; group < groups; group++) {
-      T place = hosts.get(Shards.first(group, groups, hosts.size()) + column);
-      places.add(place == maker ? partner : place);
-    }
-    return new Routes<>(places, hosts.size());
-  }
-
-  /** Returns which worker of each group takes the pieces that a shard's task makes. */
-  public static int columnOf(int from, int groups, int shards) {
-    return from % (shards / groups);
   }
 
   public T placeOf(int shard) {

@@ -647,19 +647,38 @@ class WorkerWorkflowTest {
   }
 
   @Test
+  void aGridOutlastsTheLossOfAZone() throws IOException {
+    growTo(18);
+    members =
+        IntStream.range(0, shards)
+            .mapToObj(n -> new Member(members.get(n).address(), "zone-" + n % 3, 1, 0))
+            .toList();
+    try (Workflow workflow = open()) {
+      long sent = run(workflow, 0, 0);
+      awaitPushes();
+
+      IntStream.range(0, shards / 3).forEach(n -> machines.get(3 * n).freeze(true));
+
+      run(workflow, 2, run(workflow, 1, sent));
+    }
+  }
+
+  @Test
   void relaysPassPiecesOnBeforeTheNextStageStarts() throws IOException {
     growTo(16);
     int bytes = 200_000;
     during =
         (task, context) -> {
           if (task.stage() == 0 && task.shard() == 1) {
+            context.send(1, 9, new byte[bytes]);
             context.send(1, 10, new byte[bytes]);
           }
         };
     try (Workflow workflow = open()) {
       long sent = run(workflow, 0, 0);
 
-      awaitThat(() -> machines.get(10).bytesCarried() > bytes);
+      // At most one of the two is the relay.
+      awaitThat(() -> machines.subList(9, 11).stream().allMatch(it -> it.bytesCarried() > bytes));
       run(workflow, 1, sent);
     }
   }
