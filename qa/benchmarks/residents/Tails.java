@@ -87,7 +87,7 @@ public final class Tails {
       measure("short, one killed", 5, 7, 20, 0, at(3, victim::restart));
       measure("short, one frozen", 5, 7, 20, 0, at(3, () -> victim.freeze(true)));
       Runnable zone = () -> IntStream.range(0, 14).forEach(n -> MACHINES.get(3 * n).freeze(true));
-      measure("short, a third frozen", 3, 7, 20, 0, at(3, zone));
+      measure("short, a zone frozen", 3, 7, 20, 0, at(3, zone));
     }
     if (!args[1].equals("short")) {
       waves = args.length > 2 ? Integer.parseInt(args[2]) : 1;
@@ -134,7 +134,10 @@ public final class Tails {
 
   /** Returns false if the run must start again. */
   private static boolean run(long seed, int stages, int millis, double fail, IntConsumer before) {
-    List<Member> members = MACHINES.stream().map(Machine::member).toList();
+    List<Member> members =
+        IntStream.range(0, MACHINES.size())
+            .mapToObj(n -> new Member(MACHINES.get(n).member().address(), "zone-" + n % 3, 1, 0))
+            .toList();
     Pairs pairs = new Pairs(members.stream().limit(OWNERS).map(Member::address).toList());
     var job = new JobName("", "job", "", null, null, List.of(), List.of(), List.of());
     var work =

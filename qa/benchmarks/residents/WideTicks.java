@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 public final class WideTicks {
   private static final byte[] SECRET = {1};
   private static final String HOST = "127.0.0.1";
-  private static final int FIRST_PORT = 21_300;
+  private static final int FIRST_PORT = 21_000;
   private static final int WARM_UP = 8;
 
   /** Takes {@code workers STORE LINKS WORKERS}, or {@code leader STORE LINKS FAIL_SHARE TICK…}. */
@@ -58,7 +58,7 @@ public final class WideTicks {
       workers.add(new Worker(host, storage, SECRET, (link, question) -> {}));
     }
     for (int n = 0; n < links; n++) {
-      new LinkListener(HOST, FIRST_PORT + n, SECRET, workers.get(n % count)::newSession);
+      new LinkListener(HOST, FIRST_PORT + 10 * links + n, SECRET, workers.get(n % count)::newSession);
     }
     Thread.sleep(Long.MAX_VALUE);
   }
@@ -67,7 +67,7 @@ public final class WideTicks {
       throws Exception {
     List<Member> members =
         IntStream.range(0, links)
-            .mapToObj(n -> new Member(new Address(HOST, FIRST_PORT + n), "", 1, 0))
+            .mapToObj(n -> new Member(new Address(HOST, FIRST_PORT + 10 * links + n), "", 1, 0))
             .toList();
     Pairs pairs = new Pairs(members.stream().map(Member::address).toList());
     WorkerPool pool = WorkerPool.ofNewWorkers(SECRET);
