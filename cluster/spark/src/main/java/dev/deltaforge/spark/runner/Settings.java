@@ -33,6 +33,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.ServiceLoader;
 import java.util.TimeZone;
@@ -196,7 +197,7 @@ final class Settings {
     return new SmallRuns(
         WorkerPlugin.recordBudget(conf),
         fixedWorkers(conf),
-        smallRunBytes(conf),
+        fixedRunBytes(conf),
         gridAbove(conf),
         faults(conf));
   }
@@ -210,8 +211,11 @@ final class Settings {
     return count.equals("auto") ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(count));
   }
 
-  static long smallRunBytes(SparkConf conf) {
-    return Math.max(1, conf.getSizeAsBytes("spark.deltaforge.preferredWorkers.runBytes"));
+  static OptionalLong fixedRunBytes(SparkConf conf) {
+    String name = "spark.deltaforge.preferredWorkers.runBytes";
+    return conf.get(name).equals("auto")
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(1, conf.getSizeAsBytes(name)));
   }
 
   static FaultInjection faults(SparkConf conf) {

@@ -35,6 +35,8 @@ final class SparkRunner implements Runner {
   /** Where others could use the cores, a small store has one pair of workers. */
   private static final int FEWEST_KEPT = 2;
 
+  private static final long SMALL_RUN_BYTES = 16L << 20;
+
   private final SparkConf conf;
   private final Storage storage;
   private final ExecutorWait wait;
@@ -148,7 +150,7 @@ final class SparkRunner implements Runner {
   }
 
   private Capacity capacity() {
-    return application().registry().capacity(Settings.smallRunBytes(conf));
+    return application().registry().capacity(Settings.fixedRunBytes(conf).orElse(SMALL_RUN_BYTES));
   }
 
   /** Does not start an application, since that would end the current leader's. */

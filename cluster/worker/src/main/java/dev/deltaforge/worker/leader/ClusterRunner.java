@@ -30,14 +30,14 @@ import java.util.stream.Stream;
  * large} work. Its own work goes there too while it has no pairs, or after a {@link Handover}.
  */
 public final class ClusterRunner implements Runner {
-  /**
-   * Work may be so many times larger if nearly all workers are in pairs anyway. Beyond that it
-   * needs a shuffle that can make lost blocks again.
-   */
-  private static final int WITHOUT_OTHER_WORKERS = 8;
+  /** A core of Spark's takes so many times as long as one of the pairs, with its cold cache. */
+  private static final double COLD_SLOWDOWN = 1.5;
 
-  /** To leave the pairs must multiply the cores by this, to make up for cold caches. */
-  private static final double LEAST_GAIN = 1.5;
+  /** What a core of the pairs could have done while a run starts again on running executors. */
+  private static final long BYTES_TO_RESTART = 16L << 20;
+
+  /** The same if executors must first start, and compile their code: half a minute of work. */
+  private static final long BYTES_TO_START_SPARK = 256L << 20;
 
   /** A leader that has been replaced loses its workers too, and learns why within this time. */
   private static final Duration TO_LEARN_OF_A_RIVAL = Duration.ofSeconds(2);
@@ -111,15 +111,18 @@ public final class ClusterRunner implements Runner {
     return small > 0 ? small : large.shards(inputBytes, partitions);
   }
 
+  /** Spark is worth its start only if its further cores save as much time. */
   @Override
   public long mostBytes() {
     int small = smallShards();
     if (small == 0) {
       return Long.MAX_VALUE;
+    } else if (settings.bytesAShard().isPresent()) {
+      return (long) ((double) settings.bytesAShard().getAsLong() * small);
     }
-    return settings.bytesAShard()
-        * small
-        * (cores() < LEAST_GAIN * small ? WITHOUT_OTHER_WORKERS : 1);
+    double savedShare = 1 - COLD_SLOWDOWN * small / cores();
+    long start = placement.listsAll() ? BYTES_TO_START_SPARK : BYTES_TO_RESTART;
+    return savedShare > 0 ? (long) (start * small / savedShare) : Long.MAX_VALUE;
   }
 
   /** Its tasks prefer the machines of the owners, whose caches keep what is written there. */
