@@ -28,6 +28,9 @@ public record Capacity(int cores, int fewestCores, long smallRunBytes) {
 
   private static final int SHARDS_AT_SCALE = 1024;
 
+  /** The longest shard may have this many times the mean number of partitions. */
+  private static final double MOST_UNEVENNESS = 1.125;
+
   /** Returns how many shards work on so much input should have. */
   public int shards(long inputBytes, int partitions) {
     long worthwhile = Math.max(fewestCores, LEAST_WIDENING * inputBytes / smallRunBytes);
@@ -52,8 +55,19 @@ public record Capacity(int cores, int fewestCores, long smallRunBytes) {
     long worthwhile = Math.min(MOST_SHARDS_PER_CORE, inputBytes / wave / WAVE_BYTES);
     long waves =
         Math.min(worthwhile, Math.max(MOST_SHARDS_PER_CORE_AT_SCALE, SHARDS_AT_SCALE / wave));
-    return waves > 1
-        ? OptionalInt.of((int) Math.min(partitions, wave * waves))
-        : OptionalInt.empty();
+    if (waves <= 1) {
+      return OptionalInt.empty();
+    }
+    long shards = wave * waves;
+    while (shards < partitions && !isEven(shards, partitions)) {
+      shards += wave;
+    }
+    return OptionalInt.of((int) Math.min(partitions, shards));
+  }
+
+  /** Of 1,600 shards for 2,000 partitions, a quarter would have twice the work of the others. */
+  private static boolean isEven(long shards, int partitions) {
+    long longest = (partitions + shards - 1) / shards;
+    return longest * shards <= MOST_UNEVENNESS * partitions;
   }
 }

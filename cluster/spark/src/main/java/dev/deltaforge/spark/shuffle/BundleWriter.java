@@ -4,6 +4,7 @@ import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Spool;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -62,10 +63,14 @@ public final class BundleWriter {
     reached.stream().filter(address -> open[address] != null).forEach(this::seal);
     List<Traffic> traffic = new ArrayList<>();
     for (int i = 0; i < layout.destinations(); i++) {
-      Map<Integer, List<ShuffleBlock>> byShard = sealed.subMap(i * shards, (i + 1) * shards);
-      long bytes =
-          byShard.values().stream().flatMap(List::stream).mapToLong(ShuffleBlock::size).sum();
-      traffic.add(new Traffic(byShard.size(), bytes));
+      Map<Integer, Long> byShard = new HashMap<>();
+      sealed
+          .subMap(i * shards, (i + 1) * shards)
+          .forEach(
+              (address, bundles) ->
+                  byShard.put(
+                      address % shards, bundles.stream().mapToLong(ShuffleBlock::size).sum()));
+      traffic.add(Traffic.of(byShard));
     }
     return traffic;
   }

@@ -7,6 +7,7 @@ import dev.deltaforge.spark.shuffle.ShardRdd.TaskPartition;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ public final class ShufflePlanner implements AutoCloseable {
   private final IntFunction<List<String>> locations;
   private final DiskSpace disks;
   private final NavigableMap<Integer, List<StageOutput>> waiting = new TreeMap<>();
+  private final Map<Integer, TaskOrder> orders = new HashMap<>();
 
   private final List<ShuffleStage> outputs = new ArrayList<>();
 
@@ -70,7 +72,7 @@ public final class ShufflePlanner implements AutoCloseable {
       dropUnneeded();
     }
     List<TaskPartition<Task<R>>> partitions = new ArrayList<>();
-    for (Task<R> task : interleaved(stage.tasks())) {
+    for (Task<R> task : ordered(stage.number(), stage.tasks())) {
       partitions.add(new TaskPartition<>(partitions.size(), task.shard(), new Checksummed<>(task)));
     }
     Optional<Integer> later = stageToRelayFor(stage, partitions);
@@ -105,6 +107,7 @@ public final class ShufflePlanner implements AutoCloseable {
               .computeIfAbsent(sent.twoHops().get(destination), first -> new ArrayList<>())
               .add(traffic);
           output.bytes += traffic.bytes();
+          orderOf(layout.stageOf(destination)).add(traffic);
         }
       }
       byHops.forEach(
@@ -132,14 +135,14 @@ public final class ShufflePlanner implements AutoCloseable {
     delivery = null;
   }
 
-  /**
-   * Orders the tasks so that each worker's first shard comes before any worker's second. An idle
-   * worker then takes a task of the worker that is furthest behind.
-   */
-  private <T extends Task<?>> List<T> interleaved(List<T> tasks) {
+  private <T extends Task<?>> List<T> ordered(int stage, List<T> tasks) {
     return tasks.stream()
-        .sorted(Comparator.comparingInt(task -> task.shard() % shardsPerWorker))
+        .sorted(Comparator.comparing(Task::shard, orderOf(stage).ofShards()))
         .toList();
+  }
+
+  private TaskOrder orderOf(int stage) {
+    return orders.computeIfAbsent(stage, first -> new TaskOrder(shards, shardsPerWorker));
   }
 
   /**
