@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A large batch with few changes starts a Spark application and waits for it, yet runs no task there.
 
-Promise: the workers take incremental runs, and Spark only those that map over 16 MiB a shard
+Promise: the workers take incremental runs, and Spark only those whose changes are very large
 (docs/internals/workers.md). Trigger: three workers of which two are in pairs, as 500 of 1,000 are, and a recrawl
 of 150 MB in which ten records have changed. The control sends only ten changed records. Cause: Parallelism.first
 asks Runner.shards for all pending bytes before any is compared. ClusterRunner.shards passes that to
