@@ -19,8 +19,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -61,6 +64,9 @@ public final class LoadsCommand implements Callable<Integer> {
   @Option(names = "--uploads", description = "How many each load has, all at once.")
   int uploads = 16;
 
+  @Option(names = "--join", description = "One run takes all repeats of a load, which saves disk.")
+  boolean joinsRepeats;
+
   @Option(names = "--reports", description = "Print each run's report to standard error.")
   boolean printsReports;
 
@@ -77,17 +83,22 @@ public final class LoadsCommand implements Callable<Integer> {
     try (Target cluster = target) {
       Client client = Client.connect(String.join(",", cluster.startWithoutRuns()));
       System.out.println("| load | GB | mode | upload, s | run, s | restarts | core-s | by role |");
-      measure(client, "build", corpus.lastBatch(), "auto");
+      measure(client, "build", List.of(corpus.lastBatch()), "auto");
       for (String item : loads) {
         String[] parts = item.split("@", 2);
         if (item.equals("pause")) {
           Uninterruptibles.sleepUninterruptibly(UNTIL_SPARK_ENDS);
           continue;
         }
-        for (Load load : Load.parse(parts[0])) {
+        List<Batch> batches = new ArrayList<>();
+        List<Load> repeats = Load.parse(parts[0]);
+        for (Load load : repeats) {
           corpus = corpus.then(load);
-          measure(
-              client, load.toString(), corpus.lastBatch(), parts.length > 1 ? parts[1] : "auto");
+          batches.add(corpus.lastBatch());
+          if (!joinsRepeats || batches.size() == repeats.size()) {
+            measure(client, load.toString(), batches, parts.length > 1 ? parts[1] : "auto");
+            batches.clear();
+          }
         }
       }
       Target.verify(client, client.status().version());
@@ -98,17 +109,31 @@ public final class LoadsCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void measure(Client client, String name, Batch batch, String mode) {
-    List<Upload> written =
-        IntStream.range(0, uploads)
-            .parallel()
-            .mapToObj(i -> write(batch, new Shard(i, uploads)))
-            .toList();
-    var coreS = target.measure(() -> publish(client, written, mode)).coreSByRole();
+  private void measure(Client client, String name, List<Batch> batches, String mode) {
+    List<Upload> written = new ArrayList<>();
+    List<Target.Bill> bills = new ArrayList<>();
+    acknowledgedS = 0;
+    for (Batch batch : batches) {
+      List<Upload> next =
+          IntStream.range(0, uploads)
+              .parallel()
+              .mapToObj(i -> write(batch, new Shard(i, uploads)))
+              .toList();
+      written.addAll(next);
+      bills.add(target.measure(() -> send(client, next)));
+    }
+    bills.add(
+        target.measure(
+            () -> {
+              report = client.run(mode);
+              Uninterruptibles.sleepUninterruptibly(REST);
+            }));
+    Map<String, Double> coreS = new HashMap<>();
+    bills.forEach(it -> it.coreSByRole().forEach((role, s) -> coreS.merge(role, s, Double::sum)));
     long changed = written.stream().mapToLong(it -> it.size().changed()).sum();
     long found = report.required("changed_records").asLong();
     ServerDriver.check(
-        target.ignoresNoise || found == changed,
+        target.ignoresNoise || batches.size() > 1 || found == changed,
         "%d pages changed, but the run found %d.",
         changed,
         found);
@@ -129,7 +154,7 @@ public final class LoadsCommand implements Callable<Integer> {
         coreS.getOrDefault("worker", 0.0));
   }
 
-  private void publish(Client client, List<Upload> written, String mode) {
+  private void send(Client client, List<Upload> written) {
     long start = System.nanoTime();
     List<Supplier<Object>> sends =
         written.stream()
@@ -137,9 +162,7 @@ public final class LoadsCommand implements Callable<Integer> {
                 it -> () -> client.submit(NewBatch.of("crawl"), List.of(it.file())))
             .toList();
     var unused = Parallel.call(sends.size(), sends);
-    acknowledgedS = TickStream.secondsSince(start);
-    report = client.run(mode);
-    Uninterruptibles.sleepUninterruptibly(REST);
+    acknowledgedS += TickStream.secondsSince(start);
   }
 
   private Upload write(Batch batch, Shard shard) {
