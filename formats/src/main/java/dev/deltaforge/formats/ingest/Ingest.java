@@ -376,6 +376,9 @@ public final class Ingest implements AutoCloseable {
   /** Parses files on the ingest processes, or else on the runner, or else here. */
   List<ParsedFile> parse(
       BatchIngestion ingestion, List<FileSource> files, Optional<Runner> runner) {
+    if (!ingestion.isRepeat()) {
+      store.backlog().checkFilesOf(ingestion.submission().id(), files.size());
+    }
     ParseConfig config = ingestion.config(files);
     if (runner.isEmpty() || files.isEmpty() || !ingestion.hasDeclaredInput()) {
       return parse(ingestion, config, files);

@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,6 +95,25 @@ class InboxRetryTest extends SiteTest {
           .hasMessageContaining("pending");
     }
     assertThat(file).exists();
+  }
+
+  @Test
+  void aBatchOfMoreFilesThanTheHeapHoldsIsLeftForALargerOne() throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      files.add(site.file("store/inbox/many-" + i, Site.page(i, "many")));
+    }
+
+    Limits fourParts = new Limits(1000, 1000, 1 << 30, 1000, 4096, 4);
+    try (Store store = Store.open(new LocalStorage(site.folder.resolve("store")), fourParts);
+        Ingest ingest = new Ingest(store, site.job, 1)) {
+      assertThatThrownBy(() -> ingest.submit(MONDAY, files))
+          .hasMessageContainingAll("6 files", "at most 5");
+    }
+
+    try (Ingest ingest = new Ingest(site.store, site.job, 1)) {
+      assertThat(ingest.submit(MONDAY, files).duplicate()).isFalse();
+    }
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package dev.deltaforge.store;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.store.metadata.BatchEntry;
 import dev.deltaforge.store.metadata.BatchGate;
 import dev.deltaforge.store.metadata.StoreLogs;
@@ -20,6 +21,9 @@ public final class Backlog {
 
   /** How many batches beyond the limit corrections may be. */
   private static final int RESERVE = 1000;
+
+  /** An entry's body is one array, with about 500 bytes for each part. */
+  private static final long MOST_PARTS_OF_A_BATCH = 3_000_000;
 
   private final StoreLogs logs;
   private final Limits limits;
@@ -54,6 +58,38 @@ public final class Backlog {
       throw full(id, pending, "batches", limits.backlog());
     } else if (parts >= limits.parts() && !id.startsWith(CORRECTION)) {
       throw full(id, parts, "files and parts of files", limits.parts());
+    }
+  }
+
+  /**
+   * Throws if one batch has more files than this process can hold. To find that out by trying would
+   * take minutes of collecting garbage. Another process may have more heap, so it is no verdict.
+   */
+  public void checkFilesOf(String id, int files) {
+    long fitting = Math.min(limits.parts(), MOST_PARTS_OF_A_BATCH);
+    // The limit of the backlog leaves some heap for other work.
+    checkSize(id, files, Math.min(fitting + fitting / 4, MOST_PARTS_OF_A_BATCH));
+  }
+
+  /** Throws if no entry of the log could hold the batch. */
+  static void checkPartsOf(Batch batch) {
+    checkSize(batch.id(), batch.parts().size(), MOST_PARTS_OF_A_BATCH);
+  }
+
+  private static void checkSize(String id, long parts, long most) {
+    if (parts > most) {
+      throw new SendAgainException(
+          ErrorCode.BAD_USAGE,
+          String.format(
+              Locale.ROOT,
+              """
+              Cannot accept batch '%s': it has %,d files or parts of files, and %s takes at most \
+              %,d in one batch. None of it was accepted. Join small files, or send it as several \
+              batches.""",
+              id,
+              parts,
+              most < MOST_PARTS_OF_A_BATCH ? "a process with this heap" : "a store",
+              most));
     }
   }
 

@@ -207,6 +207,7 @@ public final class Upload implements AutoCloseable {
       throw new IllegalStateException("This upload belongs to another batch.");
     }
     if (batch.operation() == null) {
+      Backlog.checkPartsOf(batch);
       backlog.admit(batch.id());
       hold.pass();
     }
