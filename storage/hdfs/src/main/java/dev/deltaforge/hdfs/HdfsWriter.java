@@ -2,6 +2,7 @@ package dev.deltaforge.hdfs;
 
 import dev.deltaforge.hdfs.SpeculativeWrite.Piece;
 import dev.deltaforge.hdfs.SpeculativeWrite.Then;
+import dev.deltaforge.store.io.PackName;
 import dev.deltaforge.zset.io.NewFile;
 import java.io.IOException;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ final class HdfsWriter implements NewFile {
   private final HedgedWrites hedged;
   private final ExecutorService threads;
   private final String path;
+  private final int firstPieceBytes;
   private byte[] held = {};
   private int heldBytes;
 
@@ -42,6 +44,9 @@ final class HdfsWriter implements NewFile {
     this.hdfs = hdfs;
     this.hedged = hedged;
     this.path = path;
+    // Its members wait for it, and a later piece is hedged only after twice the time.
+    boolean isShared = PackName.of(path).filter(pack -> pack.members() > 1).isPresent();
+    firstPieceBytes = isShared ? 2 * FIRST_PIECE_BYTES : FIRST_PIECE_BYTES;
   }
 
   /** See {@link dev.deltaforge.zset.io.FileIO#createAhead}. */
@@ -53,7 +58,7 @@ final class HdfsWriter implements NewFile {
   @Override
   public void write(byte[] bytes, int offset, int length) {
     for (int done = 0; done < length; ) {
-      int room = (sent == null ? FIRST_PIECE_BYTES : LATER_PIECE_BYTES) - heldBytes;
+      int room = (sent == null ? firstPieceBytes : LATER_PIECE_BYTES) - heldBytes;
       if (room == 0) {
         sendPiece();
       } else {
@@ -123,7 +128,7 @@ final class HdfsWriter implements NewFile {
   /** Most files are small, so the first piece's buffer grows as needed. */
   private void hold(byte[] bytes, int offset, int length) {
     if (length > held.length - heldBytes) {
-      held = Arrays.copyOf(held, Math.min(FIRST_PIECE_BYTES, 2 * heldBytes + length));
+      held = Arrays.copyOf(held, Math.min(firstPieceBytes, 2 * heldBytes + length));
     }
     System.arraycopy(bytes, offset, held, heldBytes, length);
     heldBytes += length;

@@ -32,7 +32,7 @@ import java.util.concurrent.TimeUnit;
  * that is a guess, and a file that does not fit is deleted unwritten.
  */
 final class PackWriter {
-  /** A run prefetches this much whole. */
+  /** HDFS takes this much in one piece, and a run prefetches it whole. */
   private static final int MOST_BYTES = 2 * HeldFile.MOST_BYTES;
 
   /** A write that hangs, or a steady stream of uploads, holds up a pack for no longer. */
