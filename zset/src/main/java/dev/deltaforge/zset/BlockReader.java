@@ -18,8 +18,12 @@ final class BlockReader {
   private final int atOnce;
   private byte[] rows = {};
   private boolean readsAhead;
-  private int lastChunk;
-  private int chunksAtOnce = 1;
+  private int lastChunk = -1;
+
+  /**
+   * It is handed on with the buffers, since a batch has many short segments that are read alike.
+   */
+  private int chunksAtOnce;
 
   // Either is null if the cache has no room for it.
   private final CachedIndexes cachedIndexes;
@@ -56,7 +60,7 @@ final class BlockReader {
     long start = Math.max(offset - Math.min(segment.bytes(), LONG_CHUNK), 0);
     start = Math.max(start, n == 0 ? 0 : endOf(root, n - 1));
     if (readsAhead && !holds(offset, root.bytes(n))) {
-      chunksAtOnce = n > 0 && n == lastChunk + 1 ? Math.min(MOST_CHUNKS, 4 * chunksAtOnce) : 1;
+      chunksAtOnce = n == lastChunk + 1 ? Math.min(MOST_CHUNKS, Math.max(1, 4 * chunksAtOnce)) : 1;
       int last = n;
       // Another segment's bytes may lie between two chunks.
       while (last + 1 < Math.min(root.size(), n + chunksAtOnce)
@@ -164,6 +168,7 @@ final class BlockReader {
   void takeBuffersOf(BlockReader other) {
     rows = other.rows;
     window = other.window;
+    chunksAtOnce = other.chunksAtOnce;
     other.rows = new byte[0];
     other.window = new byte[0];
     other.windowSize = 0;

@@ -79,6 +79,17 @@ class ZSetTest {
     assertThat(bytesToSeekEvery(50, segment, files)).isLessThan(segment.bytes() * 11 / 10);
     assertThat(files.reads).hasValueLessThan(64 / 4);
     assertThat(bytesToSeekEvery(2048, segment, files)).isLessThan(segment.bytes() / 7);
+
+    SegmentReader reader = new SegmentReader(files);
+    SegmentCursor earlier = reader.scan(segment);
+    while (earlier.next()) {}
+    reader.recycle(earlier);
+    files.reads.set(0);
+    SegmentCursor later = reader.scan(segment);
+    for (int line = 0; line < 1500; line++) {
+      assertThat(later.next()).isTrue();
+    }
+    assertThat(files.reads).as("of its root, and of its first chunks").hasValue(2);
   }
 
   private static long bytesToSeekEvery(int lines, Segment segment, MemoryFiles files) {
