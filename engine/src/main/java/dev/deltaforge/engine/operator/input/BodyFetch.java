@@ -58,7 +58,6 @@ public record BodyFetch(InputLayout input, Shape key, int mapper, int quarantine
     InputConfig config = InputConfig.of(context);
     BodyPacker packer = new BodyPacker(context, config.store());
     if (config.isBulk()) {
-      PendingScan.SmallUploads.prefetch(config.parts().values(), context);
       config
           .parts()
           .forEach((ordinal, part) -> BulkLoad.send(this, ordinal, part, packer, context));

@@ -146,7 +146,7 @@ public final class InputCoordinator
 
   @Override
   public void addBusyShards(Operator operator, boolean full, BitSet busy) {
-    if (operator instanceof PendingScan scan && !bulk.contains(scan.input())) {
+    if (operator instanceof PendingScan scan) {
       partsByShard.keySet().forEach(busy::set);
       if (!operationsOf(scan.input()).marks().isEmpty()) {
         busy.set(0);

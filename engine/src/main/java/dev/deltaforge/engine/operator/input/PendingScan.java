@@ -94,11 +94,10 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
   public void run(Cursor nothing, OperatorContext context) {
     PendingOperations operations = InputConfig.of(context).operations();
     Map<Integer, Part> parts = InputConfig.of(context).parts();
+    SmallUploads.prefetch(parts.values(), context.reader().files(), context.memoryBytes() / 8);
     if (InputConfig.of(context).isBulk()) {
       return;
-    }
-    SmallUploads.prefetch(parts.values(), context);
-    if (context.shardInput().shard() == 0) {
+    } else if (context.shardInput().shard() == 0) {
       operations.marks().keySet().stream()
           .filter(marked -> !marked.isEmpty())
           .forEach(marked -> sendBare(HexFormat.of().parseHex(marked), context));
@@ -187,10 +186,6 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
     }
 
     private SmallUploads() {}
-
-    static void prefetch(Collection<Part> parts, OperatorContext context) {
-      prefetch(parts, context.reader().files(), context.memoryBytes() / 8);
-    }
 
     /** Asks for the files in the order of their parts, up to so many bytes in all. */
     static void prefetch(Collection<Part> parts, FileIO files, long budgetBytes) {
