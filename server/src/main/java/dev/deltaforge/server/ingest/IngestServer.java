@@ -114,7 +114,11 @@ public final class IngestServer implements AutoCloseable {
     socket.listen(URI.create(url).getPort(), question -> lookup.answer(url, cache, question));
     // Last, since a process that cannot start must not draw a run to itself.
     try {
-      worker = tasks.map(settings -> new ResidentWorker(store, peers, address.host(), settings));
+      worker =
+          tasks.map(
+              settings ->
+                  new ResidentWorker(
+                      store, peers, address.host(), settings, () -> limiters.uploads().load() > 0));
     } catch (DeltaForgeException e) {
       socket.close();
       listener.close();

@@ -9,11 +9,13 @@ import dev.deltaforge.store.cache.DiskCache;
 import dev.deltaforge.worker.leader.Member;
 import dev.deltaforge.worker.link.Address;
 import dev.deltaforge.worker.link.LinkListener;
+import dev.deltaforge.worker.task.CacheWarmer;
 import dev.deltaforge.worker.task.Worker;
 import dev.deltaforge.zset.BlockCache;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
+import java.util.function.BooleanSupplier;
 
 /** The part of an ingest process that runs tasks. */
 public final class ResidentWorker implements AutoCloseable {
@@ -27,7 +29,8 @@ public final class ResidentWorker implements AutoCloseable {
   private final Worker worker;
   private final LinkListener listener;
 
-  ResidentWorker(Store store, Peers peers, String host, Settings settings) {
+  ResidentWorker(
+      Store store, Peers peers, String host, Settings settings, BooleanSupplier hasUploads) {
     TaskHost tasks =
         TaskHost.of(
             DiskCache.fromEnvironment().wrap(store.storage(), store.id()),
@@ -36,8 +39,10 @@ public final class ResidentWorker implements AutoCloseable {
             new BlockCache(settings.lookupCacheBytes()));
     zone = settings.zone();
     threads = tasks.threads();
+    var warmer = new CacheWarmer(tasks::cachedFiles, hasUploads);
     worker =
-        new Worker(tasks, store.storage(), peers.linkSecret(), (link, question) -> link.close());
+        new Worker(
+            tasks, warmer, store.storage(), peers.linkSecret(), (link, question) -> link.close());
     try {
       listener = new LinkListener(host, settings.port(), peers.linkSecret(), worker::newSession);
     } catch (IOException e) {

@@ -54,7 +54,7 @@ final class ExecutorSide implements ExecutorPlugin {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    warmer = new CacheWarmer(resources::files);
+    warmer = new CacheWarmer(resources::files, () -> false);
     maintenance = new ExecutorMaintenance(resources, warmer, scratch);
     if (!context.executorID().equals("driver")) {
       watchdog =

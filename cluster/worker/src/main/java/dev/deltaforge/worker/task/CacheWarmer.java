@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Fills the cache with the files of this worker's shards that were written elsewhere, so that a
  * small run's lookups need not fetch them page by page. More slowly, it also fetches the files that
- * it holds as a standby replica. It works only between runs. Thread-safe.
+ * it holds as a standby replica. It works only between runs, and slowly beside uploads.
+ * Thread-safe.
  */
 public final class CacheWarmer implements AutoCloseable {
   private static final int STEP_BYTES = 2 << 20;
@@ -35,10 +37,16 @@ public final class CacheWarmer implements AutoCloseable {
   /** Longer than the gap between two stages. */
   private static final Duration QUIET = Duration.ofMillis(500);
 
-  /** Standby files take a third of the time at most, since uploads come between runs too. */
+  /** A run waits for its last upload. But uploads may never cease, so a step waits only so long. */
+  private static final Duration BESIDE_UPLOADS = Duration.ofSeconds(1);
+
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  /** Standby files take a third of the time at most, since uploads may come at any moment. */
   private static final int STANDBY_PAUSE_FACTOR = 2;
 
   private final Supplier<FileIO> store;
+  private final BooleanSupplier hasUploads;
   private final ExecutorService threads = Daemons.pool("warmer", FILES_AT_ONCE);
   private final AtomicInteger runningTasks = new AtomicInteger();
   private final AtomicInteger newestList = new AtomicInteger();
@@ -49,8 +57,9 @@ public final class CacheWarmer implements AutoCloseable {
   private volatile long lastTaskEndNanos = System.nanoTime();
 
   /** {@code store} returns the files through the cache. */
-  public CacheWarmer(Supplier<FileIO> store) {
+  public CacheWarmer(Supplier<FileIO> store, BooleanSupplier hasUploads) {
     this.store = store;
+    this.hasUploads = hasUploads;
   }
 
   /** Replaces the list of files to fetch. */
@@ -107,14 +116,20 @@ public final class CacheWarmer implements AutoCloseable {
     }
   }
 
+  private void awaitTurn() throws InterruptedException {
+    long latest = System.nanoTime() + BESIDE_UPLOADS.toNanos();
+    while (!hasHadNoTaskFor(QUIET)
+        || (hasUploads.getAsBoolean() && latest - System.nanoTime() > 0)) {
+      Thread.sleep(POLL.toMillis());
+    }
+  }
+
   private void readThrough(CachedFiles cache, FileToCache file, int pauseFactor)
       throws InterruptedException {
     byte[] step = new byte[(int) Math.min(STEP_BYTES, file.length())];
     try (OpenFile open = cache.open(file.path())) {
       for (long at = 0; at < file.length(); at += STEP_BYTES) {
-        while (runningTasks.get() > 0 || System.nanoTime() - lastTaskEndNanos < QUIET.toNanos()) {
-          Thread.sleep(QUIET.toMillis());
-        }
+        awaitTurn();
         long start = System.nanoTime();
         open.read(at, step, 0, (int) Math.min(STEP_BYTES, file.length() - at));
         TimeUnit.NANOSECONDS.sleep(pauseFactor * (System.nanoTime() - start));

@@ -36,7 +36,7 @@ public final class Worker implements AutoCloseable {
       Storage storage,
       byte[] secret,
       BiConsumer<Link, Link.Question> otherQuestions) {
-    this(host, new CacheWarmer(host::cachedFiles), storage, secret, otherQuestions);
+    this(host, new CacheWarmer(host::cachedFiles, () -> false), storage, secret, otherQuestions);
   }
 
   /** Takes over the host and the warmer. {@code otherQuestions} must not wait. */
