@@ -197,6 +197,6 @@ public final class Compactor {
   }
 
   private Shards finestShards(State state) {
-    return shardsFor(state.bytes());
+    return new Shards(runner.shardsOnOffer(state.bytes(), partitions), partitions);
   }
 }
