@@ -733,7 +733,7 @@ class BlobsTest {
     useDictionaries();
     areRunsLarge = true;
 
-    assertThat(stageNames(publish(0, 2 * PAGES, 1, 0))).first().isEqualTo("fetch pages");
+    assertThat(stageNames(publish(0, 2 * PAGES, 1, 0))).doesNotContain("detect changes in pages");
     assertThat(shuffledBytes.getAndSet(0)).isLessThan(2 * PAGES * 500);
     publish(PAGES, 3 * PAGES, 2, 1);
 
