@@ -9,6 +9,8 @@
 **Fix.** Handlers look at the causes too, and so does each method that is given a `Throwable`, as a future's fallback is. On any thread that taints the job's classes, and counts for every task that is running.
 A soft reference would have shown every full heap without any hook. But the JVM also clears one that seems old, as it does after an idle hour, and each false alarm would start Spark.
 
-**Test.** `SpoiledCostlyMapTest.aFallbackForALackOfMemoryIsNotSaved`, `WorkerWorkflowTest.soDoesOneThatAFutureReportsOnAnotherThread`, and `qa/defects/memory/a-lack-of-memory-in-a-future-quarantines-a-sound-record.py`.
+**What went wrong.** The first fix passed its unit tests, and failed the trial's script. Tainted classes blame no record, so the task failed with an error that the worker did not hand over. For the same reason, a record that truly fills the heap was no longer quarantined. Now every failure of the job's is handed over, and a record is blamed if it runs out again, alone and in fresh classes.
+
+**Test.** `CaughtLackOfMemoryTest`, `SpoiledCostlyMapTest.aFallbackForALackOfMemoryIsNotSaved`, `WorkerWorkflowTest.soDoesOneThatAFutureReportsOnAnotherThread`, and `qa/defects/memory/a-lack-of-memory-in-a-future-quarantines-a-sound-record.py`.
 
 **Cost.** A costly call that always runs out of memory now fails its run. Code that only asks a future whether it has failed is still unseen.

@@ -363,6 +363,11 @@ public final class TaskMonitor implements AutoCloseable {
     return SHORTAGES.get() != shortagesBefore;
   }
 
+  /** Returns how often any job's code in this process has met a lack of memory. */
+  public static long shortages() {
+    return SHORTAGES.get();
+  }
+
   /** Begins a sequence of records. */
   public void beginRecords(Records next) {
     records = next;

@@ -186,8 +186,10 @@ final class HostedWorkflow {
         Serializable result = order.task().run(this);
         checkHadMemory();
         return result;
-      } catch (PoisonRecordException e) {
-        checkHadMemory();
+      } catch (DeltaForgeException e) {
+        if (e.code().blame() == ErrorCode.Blame.JOB) {
+          checkHadMemory();
+        }
         throw e;
       }
     }

@@ -328,6 +328,19 @@ class WorkerWorkflowTest {
   }
 
   @Test
+  void soDoesOneForWhichTheJobThrowsItsOwnException() {
+    during =
+        (task, context) -> {
+          JobHooks.caught(new OutOfMemoryError("Java heap space"));
+          throw new DeltaForgeException(ErrorCode.USER_CODE, "The job failed in a step.");
+        };
+
+    try (Workflow workflow = open()) {
+      assertThatThrownBy(() -> run(workflow, 0, 0)).isInstanceOf(OutOfMemoryError.class);
+    }
+  }
+
+  @Test
   void soDoesOneThatAFutureReportsOnAnotherThread() {
     var report = new ExecutionException(new OutOfMemoryError("Java heap space"));
     during = (task, context) -> CompletableFuture.runAsync(() -> JobHooks.caught(report)).join();

@@ -172,6 +172,7 @@ final class FailedRecords implements TaskMonitor.Records {
   }
 
   private Verdict verdictOn(Runnable maps) {
+    long shortages = TaskMonitor.shortages();
     monitor.enterRecord();
     try {
       maps.run();
@@ -179,7 +180,13 @@ final class FailedRecords implements TaskMonitor.Records {
       return Verdict.PASSES;
     } catch (Throwable e) {
       boolean wasStopped = monitor.abandonRecord() || Heap.ranOut(e);
-      return !wasStopped && OperatorFailures.isOfRecord(e) ? Verdict.FAILS : Verdict.UNKNOWN;
+      // A lack of memory that the copy has caught discards it. Alone, that is this record's doing.
+      boolean ranOutAlone = monitor.isIsolated() && TaskMonitor.shortages() > shortages;
+      Throwable own =
+          ranOutAlone && e instanceof DeltaForgeException && e.getCause() != null
+              ? e.getCause()
+              : e;
+      return !wasStopped && OperatorFailures.isOfRecord(own) ? Verdict.FAILS : Verdict.UNKNOWN;
     }
   }
 
