@@ -125,6 +125,7 @@
 - [A burst of uploads](upload-bursts.md)
 - [Packs, one committer, and ingest processes](packs.md)
 - [Taking a crawl in on many workers](wide-ingest.md)
+- [From an upload's first byte to its run's first order](upload-path.md)
 - [Recrawls on a cluster, plain and noisy](noisy-cluster.md)
 - [How deep a small run is](depth.md)
 - [Full runs: what still waited for a missing link, and for long tasks](full-runs.md)

@@ -40,6 +40,10 @@ import java.util.stream.Stream;
 public record ParseCall(
     JointBatch batch, UploadContext outlook, long knownBytes, List<StoredFile> files) {
   private static final long LEAST_BYTES = 4 << 20;
+
+  /** To open so many files takes about as long as to parse those bytes. */
+  private static final int LEAST_FILES = 16;
+
   private static final int CALLS_FOR_EACH_PROCESS = 4;
 
   /** The lines of each file. */
@@ -117,7 +121,7 @@ public record ParseCall(
     long count =
         Math.min(
             (long) processes.size() * CALLS_FOR_EACH_PROCESS,
-            1 + config.knownBytes() / LEAST_BYTES);
+            1 + Math.max(config.knownBytes() / LEAST_BYTES, files.size() / LEAST_FILES));
     NavigableMap<Integer, List<StoredFile>> groups = ParseTask.groupsOf(files, (int) count);
     NavigableSet<Integer> waiting = new ConcurrentSkipListSet<>(groups.keySet());
     Map<Integer, List<StagedBatch>> done = new ConcurrentHashMap<>();
