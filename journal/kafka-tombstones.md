@@ -66,7 +66,14 @@ The new keys wrote 125 MB of marks, with the merged files that clean-up then del
 
 A false declaration hid a delete that the marks can see, so a smaller `TakenKeys` is back, as a check of the declaration. A read that passes a gap counts the keys before its last batch, and a mark carries that debt through a crash. The input's own keys would need no marks, but say nothing in a shared input.
 
-It costs a read of the whole topic whenever compaction has overtaken the source, and the marks of a compacted topic. COST
+It costs a read of the whole topic whenever compaction has overtaken the source, and the marks of a compacted topic. One `source sync` of 500,000 tiny messages in four partitions took this much CPU, in three alternating runs on four cores:
+
+| messages | without marks | with marks |
+| --- | --- | --- |
+| new keys | 7.7 to 8.7 s | 11.5 to 13.7 s |
+| the same keys again | 11.0 to 11.3 s | 11.0 to 12.4 s |
+
+The new keys wrote 44 MB of marks, with the merged files that clean-up then deletes. A topic that is not compacted gets none.
 
 A key has no mark if its last message is from before the upgrade, or from while the topic was not compacted. Nor has it beyond the first 335,000 keys for each GB of heap in a replay or reload, which holds its marks until it ends. For such keys the declaration still counts.
 
