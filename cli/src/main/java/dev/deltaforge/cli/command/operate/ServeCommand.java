@@ -132,6 +132,8 @@ public final class ServeCommand extends Subcommand {
     Election election =
         elects ? new StoreElection(store) : new SingleServerElection(store.storage());
 
+    // Before any cache is opened, since Spark's settings may rule that out.
+    var smallRuns = spark.flatMap(any -> RunnerProvider.find().smallRuns(budget));
     var backend =
         new Server.Backend(
             store,
@@ -145,7 +147,7 @@ public final class ServeCommand extends Subcommand {
               Jobs.followUpgrade(store);
               return runner(store, budget, child, term);
             },
-            spark.flatMap(any -> RunnerProvider.find().smallRuns(budget)));
+            smallRuns);
     CountDownLatch stop = stopSignal();
     try (var server = new Server(backend, election, settings)) {
       report(
