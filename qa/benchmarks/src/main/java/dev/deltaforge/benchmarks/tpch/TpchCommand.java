@@ -39,7 +39,7 @@ public final class TpchCommand implements Callable<Integer> {
   @Option(names = "--refreshes", description = "Each replaces 0.1%% of the orders.")
   int refreshes = 20;
 
-  @Option(names = "--rounds", description = "How often each checkout is measured, in turns.")
+  @Option(names = "--rounds", description = "How often each checkout is measured.")
   int rounds = 1;
 
   @Option(names = "--seed", description = "Picks the orders of each refresh.")
@@ -54,7 +54,11 @@ public final class TpchCommand implements Callable<Integer> {
   @Option(names = "--work", paramLabel = "FOLDER", description = "For the data and the logs.")
   Path work = Path.of(System.getProperty("java.io.tmpdir"));
 
-  @Option(names = "--of", paramLabel = "CHECKOUT", split = ",", description = "What to measure.")
+  @Option(
+      names = "--of",
+      paramLabel = "CHECKOUT",
+      split = ",",
+      description = "What to measure. Their servers take each load in turn.")
   List<Path> checkouts = List.of(Path.of(System.getProperty("benchmark.root", ".")));
 
   /** The files of one version by input, and DuckDB's answers to the queries. */
@@ -73,9 +77,7 @@ public final class TpchCommand implements Callable<Integer> {
     try {
       List<Load> loads = prepare();
       for (int round = 0; round < rounds; round++) {
-        for (Path checkout : checkouts) {
-          measure(checkout.toString(), here.running(checkout), loads);
-        }
+        measure(here, loads);
       }
     } finally {
       DataFolders.delete(logs.resolve("data"));
@@ -100,44 +102,80 @@ public final class TpchCommand implements Callable<Integer> {
     return Stream.of(TpchQuery.values()).map(data::answer).toList();
   }
 
-  /** Prints the build's cost and the mean of the refreshes, each until the server is at rest. */
-  private void measure(String name, Machine machine, List<Load> loads)
-      throws IOException, InterruptedException {
-    Path store = logs.resolve("data/store");
-    List<String> job =
-        List.of("--pipeline", TpchJob.class.getName(), "--jar", machine.ownJar().toString());
-    List<Cost> uploads = new ArrayList<>();
-    List<Cost> costs = new ArrayList<>();
-    List<String> runs = new ArrayList<>();
-    try (Machine.Server server = machine.serve(store, job)) {
-      Client client = Client.connect(server.url());
-      Meter meter = server.meter();
-      meter.awaitRest();
-      for (Load load : loads) {
-        Runnable upload =
-            () -> load.files.forEach((input, files) -> client.submit(NewBatch.of(input), files));
-        costs.add(
-            meter.measure(
-                () -> {
-                  uploads.add(server.meter().during(upload));
-                  runs.add(client.run("auto").toString());
-                }));
-        check(client, load);
+  /**
+   * A host's speed drifts by more than two builds differ, so all servers take each load in turn.
+   */
+  private void measure(Machine here, List<Load> loads) throws IOException, InterruptedException {
+    Path stores = logs.resolve("data/stores");
+    List<Contender> contenders = new ArrayList<>();
+    try {
+      for (Path checkout : checkouts) {
+        Machine machine = here.running(checkout);
+        List<String> job =
+            List.of("--pipeline", TpchJob.class.getName(), "--jar", machine.ownJar().toString());
+        Path store = stores.resolve("" + contenders.size());
+        contenders.add(new Contender(checkout, machine.serve(store, job)));
       }
+      for (Load load : loads) {
+        contenders.forEach(it -> it.take(load));
+      }
+    } finally {
+      contenders.forEach(it -> it.server.close());
     }
-    DataFolders.delete(store);
-    Files.write(
-        logs.resolve("runs.jsonl"), runs, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-    Cost build = costs.remove(0);
-    System.out.printf(
-        Locale.ROOT,
-        "%s,%.2f,%.2f,%.2f,%.3f,%.3f%n",
-        name,
-        build.wallS(),
-        build.coreS(),
-        uploads.get(0).coreS(),
-        costs.stream().mapToDouble(Cost::wallS).average().orElse(0),
-        costs.stream().mapToDouble(Cost::coreS).average().orElse(0));
+    DataFolders.delete(stores);
+    for (Contender it : contenders) {
+      Files.write(
+          logs.resolve("runs.jsonl"),
+          it.runs,
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+      it.print();
+    }
+  }
+
+  /** A checkout's server, and what each load has cost it until it was at rest. */
+  private static final class Contender {
+    private final Path checkout;
+    private final Machine.Server server;
+    private final Client client;
+    private final Meter meter;
+    private final List<Cost> uploads = new ArrayList<>();
+    private final List<Cost> costs = new ArrayList<>();
+    private final List<String> runs = new ArrayList<>();
+
+    Contender(Path checkout, Machine.Server server) {
+      this.checkout = checkout;
+      this.server = server;
+      client = Client.connect(server.url());
+      meter = server.meter();
+      meter.awaitRest();
+    }
+
+    void take(Load load) {
+      Runnable upload =
+          () -> load.files.forEach((input, files) -> client.submit(NewBatch.of(input), files));
+      costs.add(
+          meter.measure(
+              () -> {
+                uploads.add(server.meter().during(upload));
+                runs.add(client.run("auto").toString());
+              }));
+      check(client, load);
+    }
+
+    /** Prints the build's cost and the mean of the refreshes. */
+    void print() {
+      List<Cost> refreshes = costs.subList(1, costs.size());
+      System.out.printf(
+          Locale.ROOT,
+          "%s,%.2f,%.2f,%.2f,%.3f,%.3f%n",
+          checkout,
+          costs.get(0).wallS(),
+          costs.get(0).coreS(),
+          uploads.get(0).coreS(),
+          refreshes.stream().mapToDouble(Cost::wallS).average().orElse(0),
+          refreshes.stream().mapToDouble(Cost::coreS).average().orElse(0));
+    }
   }
 
   private static void check(Client client, Load load) {
