@@ -2,8 +2,8 @@ package dev.deltaforge.engine.compaction;
 
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
-import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Digest;
+import dev.deltaforge.zset.SegmentCursor;
 import dev.deltaforge.zset.SegmentReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,12 +19,14 @@ record DigestTask(int shard, List<CompactionJob> jobs) implements Task<ArrayList
       for (CompactionJob job : jobs) {
         Digest.Sum sum = new Digest.Sum();
         long count = 0;
-        for (Cursor rows = reader.cursor(job.segments().get(0)); rows.next(); ) {
+        SegmentCursor rows = reader.scan(job.segments().get(0));
+        while (rows.next()) {
           if (count++ % ROWS_BETWEEN_CHECKS == 0) {
             context.checkWanted();
           }
           sum.add(rows.row(), rows.length(), rows.weight());
         }
+        reader.recycle(rows);
         digests.add(sum.digest());
       }
     }

@@ -171,7 +171,7 @@ public final class InventoryCheck {
   private static Item itemOf(Segment segment, String advice) {
     Read read =
         reader -> {
-          for (Cursor rows = reader.cursor(segment); rows.next(); ) {
+          for (Cursor rows = reader.scan(segment); rows.next(); ) {
             // Each block is checked as it is read.
           }
         };

@@ -132,7 +132,10 @@ public record Verifier(Store store, Run run, Phases phases) {
         run.compactor().check(state);
         return List.of();
       } catch (DamagedFileException e) {
-        if (isFullVersion(version)) {
+        // No run will read operators' state that the head has dropped, and no repair brings it
+        // back.
+        if (isFullVersion(version)
+            && store.atHead(head -> store.state(head.number())).files().contains(e.path())) {
           throw e;
         }
       }
