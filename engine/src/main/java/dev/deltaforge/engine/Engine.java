@@ -52,6 +52,9 @@ public final class Engine {
   /** A run on fewer bytes of batches leaves little behind if it is killed. */
   private static final long LARGE_RUN_BYTES = 16 << 20;
 
+  /** So does one on less than this part of both the store and the room that it has to spare. */
+  private static final int LARGE_RUN_SHARE = 16;
+
   /** A run that has failed on some of the pending batches goes on to so many times as many. */
   private static final long WIDENING = 4;
 
@@ -243,13 +246,14 @@ public final class Engine {
     long budget;
     synchronized (this) {
       NextVersion earlier = prepared;
-      next = nextAfter(store.head());
+      Version head = store.head();
+      next = nextAfter(head);
       if (next != earlier) {
         roomForBatches = freeBytes() / 2;
       }
       budget = Math.min(compactionBudget.getAndSet(0), roomForBatches);
       // As for a large run: if this process is killed, no version may come to free the files.
-      if (budget >= LARGE_RUN_BYTES && !next.follows(lostAfter)) {
+      if (mayLeaveMuch(budget, head) && !next.follows(lostAfter)) {
         next.allowAbandoning();
       }
     }
@@ -361,18 +365,23 @@ public final class Engine {
       // Its files may hold rows that this run is to erase.
       longRounds.drop();
     }
+    long rawBytes = batches.stream().mapToLong(Batch::rawBytes).sum();
+    boolean isLarge =
+        choice.isFull()
+            || mayLeaveMuch(rawBytes, head)
+            || (rawBytes >= LARGE_RUN_BYTES && !fits(batches));
     boolean mayHaveSlices =
         !hasPublished
             || failedAfter == head.number()
-            || isLarge(batches, choice)
-            || !new RunSize(store, runner)
-                .fits(batches.stream().mapToLong(Batch::recordBytes).sum());
+            || choice.isFull()
+            || rawBytes >= LARGE_RUN_BYTES
+            || !fits(batches);
     NextVersion next = claimAfter(head, mayHaveSlices ? store.resumeDraft(head) : Optional.empty());
     try (next;
         var unused = new WarmUpRuns(run, head, batches).startIfWorthwhile()) {
       next.expectCommit();
       // A run gives way only once, or overlapping processes could end each other's runs for ever.
-      if (head.number() != lostAfter && (!hasPublished || isLarge(batches, choice))) {
+      if (head.number() != lostAfter && (!hasPublished || isLarge)) {
         next.allowAbandoning();
       }
       if (!hasPublished) {
@@ -417,8 +426,14 @@ public final class Engine {
     }
   }
 
-  private static boolean isLarge(List<Batch> batches, ModeChoice choice) {
-    return choice.isFull() || batches.stream().mapToLong(Batch::rawBytes).sum() >= LARGE_RUN_BYTES;
+  private boolean fits(List<Batch> batches) {
+    return new RunSize(store, runner).fits(batches.stream().mapToLong(Batch::recordBytes).sum());
+  }
+
+  /** Otherwise the next version frees it soon enough, and the commit is spared the draft's seal. */
+  private boolean mayLeaveMuch(long bytes, Version head) {
+    return bytes >= LARGE_RUN_BYTES
+        && bytes >= Math.min(roomForBatches, store.state(head.number()).bytes()) / LARGE_RUN_SHARE;
   }
 
   private void freeSpace(Consumer<OpenDrafts> abandon) {
