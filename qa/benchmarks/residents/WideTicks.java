@@ -22,6 +22,11 @@ import dev.deltaforge.worker.link.LinkListener;
 import dev.deltaforge.worker.task.Messages;
 import dev.deltaforge.worker.task.Worker;
 import dev.deltaforge.zset.BlockCache;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Task;
+import java.io.*;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +68,28 @@ public final class WideTicks {
     Thread.sleep(Long.MAX_VALUE);
   }
 
+  /** Saves the stages for {@link Replay} as it closes, if it had the maps' too. */
+  @SuppressWarnings("unchecked")
+  private static Workflow recording(Workflow real, Messages.Work work) {
+    ArrayList<Replay.Recorded> stages = new ArrayList<>();
+    InvocationHandler recorder =
+        (proxy, method, args) -> {
+          Object result = method.invoke(real, args);
+          if (method.getName().equals("run") && args[0] instanceof Stage<?> it) {
+            var tasks = (List<Task<Serializable>>) it.tasks();
+            stages.add(new Replay.Recorded(it.number(), it.sendsTo(), tasks, (List<?>) result));
+          } else if (method.getName().equals("close") && stages.size() > 3) {
+            try (var out = new ObjectOutputStream(new FileOutputStream(System.getProperty("record")))) {
+              out.writeObject(work);
+              out.writeObject(stages);
+            }
+          }
+          return result;
+        };
+    return (Workflow)
+        Proxy.newProxyInstance(Workflow.class.getClassLoader(), new Class<?>[] {Workflow.class}, recorder);
+  }
+
   private static void lead(Store store, int links, double fail, List<String> ticks)
       throws Exception {
     List<Member> members =
@@ -86,7 +113,8 @@ public final class WideTicks {
                 new Messages.Work(
                     JobName.of(job), true, false, true, Duration.ofMinutes(1), faults, "");
             Crew crew = pool.crewOf(pairs, () -> members, shards, 48);
-            return new WorkerWorkflow(crew, work, shards, shards, failure -> failure);
+            Workflow real = new WorkerWorkflow(crew, work, shards, shards, failure -> failure);
+            return System.getProperty("record") == null ? real : recording(real, work);
           }
 
           public void close() {}
