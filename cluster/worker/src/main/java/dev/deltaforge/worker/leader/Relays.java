@@ -65,6 +65,7 @@ final class Relays {
   private static boolean reaches(Winner winner, int first, int end) {
     for (BitSet shards : winner.done().reached().values()) {
       int next = shards.nextSetBit(first);
+      next = next == winner.shard() ? shards.nextSetBit(next + 1) : next;
       if (0 <= next && next < end) {
         return true;
       }

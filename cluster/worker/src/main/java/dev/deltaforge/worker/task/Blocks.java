@@ -121,14 +121,20 @@ final class Blocks implements AutoCloseable {
     return arrivals.computeIfAbsent(attempt, first -> new CompletableFuture<>());
   }
 
-  /** Adds the pieces that are here of those that an attempt has sent to a shard, in any stage. */
-  synchronized void list(int attempt, int shard, Deque<Tail> into) {
+  /**
+   * Returns the pieces that are here of those that these attempts sent to a shard, in any stage.
+   */
+  synchronized List<Tail> list(int[] attempts, int shard) {
+    List<Tail> found = new ArrayList<>();
     for (int stage : spoolsByStage.keySet()) {
-      Piece piece = new Piece(attempt, stage, shard);
-      if (pieces.containsKey(piece)) {
-        into.add(new Tail(piece, 0));
+      for (int attempt : attempts) {
+        Piece piece = new Piece(attempt, stage, shard);
+        if (pieces.containsKey(piece)) {
+          found.add(new Tail(piece, 0));
+        }
       }
     }
+    return found;
   }
 
   /**

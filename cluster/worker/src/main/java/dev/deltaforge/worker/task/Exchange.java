@@ -174,11 +174,15 @@ final class Exchange implements AutoCloseable {
     for (int index = 0; index < order.readers().size(); index++) {
       Address reader = order.readers().get(index);
       int shard = order.firstShard() + index;
-      for (Messages.Sender sender : order.senders()) {
-        if (reader != null && here.get(sender.attempt()) && sender.shard() != shard) {
-          blocks.list(
-              sender.attempt(), shard, byPeer.computeIfAbsent(reader, first -> new ArrayDeque<>()));
-        }
+      if (reader != null) {
+        int[] senders =
+            order.senders().stream()
+                .filter(it -> here.get(it.attempt()) && it.shard() != shard)
+                .mapToInt(Messages.Sender::attempt)
+                .toArray();
+        byPeer
+            .computeIfAbsent(reader, first -> new ArrayDeque<>())
+            .addAll(blocks.list(senders, shard));
       }
     }
     return byPeer;
