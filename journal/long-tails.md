@@ -26,9 +26,43 @@ Idle workers help those that queue only if there are enough for all. After the l
 
 ## Measurements
 
-`qa/benchmarks/residents/run` has two benchmarks. `tails` runs the real scheduler and exchange on 36 owners and 8 spares, whose tasks sleep. `ticks` runs the real engine and leader with hundreds of links, and verifies the store at the end.
+`qa/benchmarks/residents/run` has three benchmarks. `tails` runs the real scheduler and exchange on 36 owners and 8 spares, whose tasks sleep. `ticks` runs the real engine and leader with hundreds of links, and verifies the store at the end.
+`replay` orders the tasks of one such tick again, of 400 stand-ins that answer after 10 to 40 ms, and so shows the leader's share alone.
 
-The figures are still to come.
+`64199be5e` and the same commit with only these changes took turns on a quiet machine of 32 cores, three times each. The figures are seconds, as the median and the range. In one run of the new code the host took a sixth of the CPU time, and that run is each range's upper end.
+
+| `tails` | before | now | mostly by |
+| --- | --- | --- | --- |
+| a stage of 5 s | 6.24 | 6.25 | |
+| one owner is on probation | 9.03 (9.02 to 9.04) | 6.26 (6.25 to 6.39) | the shadow that counts |
+| one is 2 times slower | 9.62 | 9.62 | |
+| one is 4 times slower | 14.44 (14.43 to 14.45) | 12.01 (12.00 to 12.04) | the earlier hedge |
+| seven stages of 0.02 s | 0.35 (0.33 to 0.39) | 0.32 (0.31 to 0.43) | |
+| 1% of attempts fail | 0.36 (0.32 to 0.41) | 0.31 (0.30 to 0.49) | |
+| one worker of each stage stalls for 0.15 s | 1.28 (1.28 to 1.30) | 1.05 (1.01 to 1.19) | the earlier hedge |
+| one is killed | 0.41 (0.40 to 0.42) | 0.46 (0.42 to 0.66) | |
+| one freezes | 1.00 (0.99 to 1.06) | 0.55 (0.54 to 0.59) | the earlier hedge and relays |
+| a zone freezes | 3.05 (3.01 to 3.07) | 1.36 (1.31 to 1.71) | relays outside the zone: without them 2.95 to 3.03, on a busy machine |
+
+The kill is a race with the next stage's orders, which costs 0.3 s or nothing, and each run had only five. With 30 kills in each of three runs on a busy machine, it took 0.30 to 0.33 s before and 0.30 to 0.31 now, against 0.24 to 0.27 and 0.22 without a fault.
+These workers share one warm JVM, so the retry's own gain does not show.
+
+| `replay`, on a busy machine, with two cores for the leader | a stage, ms, of which 40 are the tasks' | the leader's CPU time, ms |
+| --- | --- | --- |
+| before | 68, 74, 87 | 62, 74, 72 |
+| with early relays | 60, 66, 82 | 64, 75, 77 |
+| and the quicker encoding | 57, 62, 71 | 57, 64, 62 |
+| and all else | 63, 54, 68 | 58, 48, 57 |
+
+So we expect about 15 ms a stage from the leader, and 0.1 s a tick. That is less than we had hoped for.
+
+**`ticks` showed no gain.** With 81 real workers a run's stages took 0.34 s (0.32 to 0.37) before, and 0.36 (0.35 to 0.66) now, and the leader's CPU time rose from 0.56 s to 0.68 (0.62 to 0.80). There the workers share 8 cores, so nothing can overlap.
+With 400 links to one worker, the stages took 1.26 s (1.20 to 1.35) before, and 1.56 (1.46 to 2.05) now.
+
+## Our mistakes
+
+- **Idle helpers could fail a sound task.** Each one that failed used up one of the task's ten tries. A task now gets no more hedges after five failures.
+- **A spare that had restarted never helped,** since only shadows end a probation, and a spare has none. It now comes after the fit ones.
 
 ## Not built
 
@@ -38,6 +72,8 @@ The figures are still to come.
 - **To hedge a long task at the median.** A repeat from the beginning ends at twice the median at best, and on 500 machines nearly all tasks had ended by then.
 
 ## What stands in the way
+
+Among 48 workers or fewer, blocks go straight to their readers, so a lost zone still starts the run again. So it does on the grid if a task had reported while its last parcels were under way.
 
 A machine that is up to 2.5 times slower still ends its stage, since a second attempt starts from the beginning. Only smaller tasks cure that, and the scheduler now spreads them. A stage of 5 s took this long, in one run each:
 

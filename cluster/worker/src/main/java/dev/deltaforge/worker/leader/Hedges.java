@@ -32,6 +32,9 @@ final class Hedges {
   /** If so many workers fall silent over one task, the task is the likely cause. */
   private static final int MOST_AT_ONCE = 3;
 
+  /** Second attempts that fail must not use up the tries of a task whose first is sound. */
+  private static final int MOST_FAILURES = 5;
+
   private final Crew crew;
   private final WorkerChoice choice;
   private final int tasks;
@@ -85,6 +88,8 @@ final class Hedges {
         task.tries.stream().filter(it -> isSilent).forEach(it -> it.worker.closeIfLongSilent());
       } else if (isSilent) {
         worker = anyOther(task);
+      } else if (task.failedOn.size() >= MOST_FAILURES) {
+        continue;
       } else if (isSlow(task)) {
         worker = forSlow(task);
       } else if (newest.isQueued && isPartOfARun) {
@@ -136,26 +141,32 @@ final class Hedges {
     return choice.of(task.task, it -> !task.runsOn(it), task.failedOn);
   }
 
-  /** Returns the best first. Nothing has watched the others lately, so they must show life. */
+  /** Returns the best first. A spare has no shadows, so its probation may never end. */
   private Stream<Connection> idleFor(PendingTask task) {
-    List<Connection> pair = crew.pair(task.task.shard());
     Stream<Connection> others =
-        crew.others(task.task.shard())
-            .filter(it -> hasFreeThread(it) && !pair.contains(it))
-            .filter(suits(task).and(Connection::hasJustAnswered));
-    return Stream.concat(partners(task).filter(this::hasFreeThread), others).distinct();
+        Stream.concat(othersFor(task, Connection::isFit), othersFor(task, Connection::isSound));
+    return Stream.concat(partners(task), others).filter(this::hasFreeThread).distinct();
+  }
+
+  /** Nothing has watched these lately, so they must show life. */
+  private Stream<Connection> othersFor(PendingTask task, Predicate<Connection> isGood) {
+    List<Connection> pair = crew.pair(task.task.shard());
+    return crew.others(task.task.shard())
+        .filter(it -> hasFreeThread(it) && !pair.contains(it))
+        .filter(isGood.and(isNewTo(task)).and(Connection::hasJustAnswered));
   }
 
   private Stream<Connection> partners(PendingTask task) {
-    return crew.pair(task.task.shard()).stream().filter(suits(task).and(crew::hears));
+    return crew.pair(task.task.shard()).stream()
+        .filter(isNewTo(task).and(Connection::isFit).and(crew::hears));
   }
 
   private boolean hasFreeThread(Connection worker) {
     return queues.getOrDefault(worker, List.of()).size() < crew.threads(worker);
   }
 
-  private static Predicate<Connection> suits(PendingTask task) {
-    return it -> it.isFit() && !task.runsOn(it) && !task.failedOn.contains(it);
+  private static Predicate<Connection> isNewTo(PendingTask task) {
+    return it -> !task.runsOn(it) && !task.failedOn.contains(it);
   }
 
   private static boolean hasTaken(PendingTask task, Duration time) {

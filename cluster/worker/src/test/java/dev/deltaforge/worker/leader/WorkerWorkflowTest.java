@@ -185,12 +185,20 @@ class WorkerWorkflowTest {
   void tasksThatAreAllLongAreNotAllRepeated() throws IOException {
     addSpares(4);
     CompletableFuture<Void> end = new CompletableFuture<>();
-    during = (task, context) -> end.completeOnTimeout(null, 11, TimeUnit.SECONDS).join();
+    CompletableFuture<Void> nearly = new CompletableFuture<>();
+    AtomicInteger lateAttempts = new AtomicInteger();
+    during =
+        (task, context) -> {
+          // On a busy machine a worker may seem silent before, which is another matter.
+          lateAttempts.addAndGet(
+              nearly.completeOnTimeout(null, 9, TimeUnit.SECONDS).isDone() ? 1 : 0);
+          end.completeOnTimeout(null, 11, TimeUnit.SECONDS).join();
+        };
 
     try (Workflow workflow = open()) {
       run(workflow, 0, 0);
 
-      assertThat(workflow.counts().speculated()).isLessThan(2);
+      assertThat(lateAttempts).hasValueLessThan(2);
     }
   }
 
@@ -207,11 +215,33 @@ class WorkerWorkflowTest {
         };
 
     try (Workflow workflow = open()) {
+      // As after a restart. A spare has no shadows that would end its probation.
+      pool.to(members.get(4).address()).standing().putOnProbation();
       machines.get(2).close();
       awaitThat(() -> !pool.hears(members.get(2).address()));
       run(workflow, 1, run(workflow, 0, 0));
 
       assertThat(onTheSpare).isCompletedWithValue(2);
+    }
+  }
+
+  @Test
+  void secondAttemptsThatFailDoNotFailASoundFirstOne() throws IOException {
+    addSpares(8);
+    AtomicInteger failures = new AtomicInteger();
+    during =
+        (task, context) -> {
+          if (task.shard() == 0 && machineOf(context) != 0) {
+            failures.incrementAndGet();
+            throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "No route to the store");
+          } else if (task.shard() == 0) {
+            awaitThat(() -> failures.get() >= 5);
+            LockSupport.parkNanos(2_000_000_000);
+          }
+        };
+
+    try (Workflow workflow = open()) {
+      run(workflow, 0, 0);
     }
   }
 
