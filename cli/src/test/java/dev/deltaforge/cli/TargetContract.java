@@ -15,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -120,16 +122,17 @@ abstract class TargetContract {
 
     JsonNode hold = json("deploy", book.store, "--jar", book.jar, "--hold", "--wait").get("hold");
 
-    assertThat(hold.toString()).contains("'words' (2 rows to 2)");
+    // Without a server, waiting is a run, in which the old job first publishes the pending batch.
+    List<String> compared = isRemote() ? List.of("red", "fox") : List.of("red", "fox", "hen");
+    assertThat(hold.toString()).contains("'words' (%1$d rows to %1$d)".formatted(compared.size()));
     while (json("status", target).get("holds") == null) {
       Thread.onSpinWait();
     }
     assertThat(run("changes", target, "words", "--to", "candidate").lines())
-        .containsExactlyInAnyOrder(
-            change("-", "red", 1),
-            change("-", "fox", 1),
-            change("+", "new-red", 1),
-            change("+", "new-fox", 1));
+        .containsExactlyInAnyOrderElementsOf(
+            compared.stream()
+                .flatMap(word -> Stream.of(change("-", word, 1), change("+", "new-" + word, 1)))
+                .toList());
     assertThat(run("changes", target, "words", "new-red", "--to", "candidate").lines())
         .containsExactly(change("+", "new-red", 1));
     json("run", target);

@@ -20,9 +20,14 @@ import org.junit.jupiter.api.io.TempDir;
 class CancelledStageIT {
   private static final int CORES = 4;
 
-  /** Each task waits some seconds for a speculative attempt, which never comes on one host. */
+  /**
+   * Runs go to Spark, where each task waits some seconds for a speculative attempt, which never
+   * comes on one host.
+   */
   private static final Map<String, String> STALLING =
-      Map.of("DELTAFORGE_JAVA_OPTS", "-Dspark.deltaforge.faults.stall=1");
+      Map.of(
+          "DELTAFORGE_JAVA_OPTS",
+          "-Dspark.deltaforge.faults.stall=1 -Dspark.deltaforge.preferredWorkers.runBytes=1");
 
   @TempDir Path folder;
   private final Cli cli = Packaged.CLI;
