@@ -72,7 +72,7 @@ final class Repair {
 
     hasAskedAll = true;
     Map<Connection, List<Messages.Tail>> questions = new HashMap<>();
-    boolean isPatient = System.nanoTime() - progressNanos < workflow.crew.patience().toNanos();
+    boolean isPatient = workflow.isPatientSince(progressNanos);
     for (Map.Entry<Integer, Lack> entry : bySender.entrySet()) {
       Lack lack = entry.getValue();
       Winner sender = workflow.winners.get(entry.getKey());

@@ -39,6 +39,8 @@ public final class WorkerWorkflow implements Workflow {
   /** By attempt. */
   final Map<Integer, Winner> winners = new HashMap<>();
 
+  long openedNanos = System.nanoTime();
+
   private final int slots;
   private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
   private final Set<Connection> used = new HashSet<>();
@@ -123,6 +125,15 @@ public final class WorkerWorkflow implements Workflow {
     }
     used.clear();
     crew.close();
+  }
+
+  /**
+   * Returns whether to go on waiting for blocks that only silent workers hold. A full network makes
+   * workers silent too, so a long run waits for half of what it would lose by starting again.
+   */
+  boolean isPatientSince(long nanos) {
+    long patience = Math.max(crew.patience().toNanos(), (nanos - openedNanos) / 2);
+    return System.nanoTime() - nanos < patience;
   }
 
   int nextAttempt() {

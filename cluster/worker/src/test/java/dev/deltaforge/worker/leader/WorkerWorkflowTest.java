@@ -163,6 +163,21 @@ class WorkerWorkflowTest {
   }
 
   @Test
+  void aLongRunWaitsForTheSilentHolderOfItsBlocks() {
+    awaitWorkers();
+    machines.forEach(Machine::refuseNewLinks);
+    try (var workflow = (WorkerWorkflow) open()) {
+      workflow.openedNanos -= Duration.ofHours(1).toNanos();
+      long sent = run(workflow, 0, 0);
+      machines.forEach(it -> it.freeze(it != machines.get(0)));
+      CompletableFuture.delayedExecutor(4, TimeUnit.SECONDS)
+          .execute(() -> machines.forEach(it -> it.freeze(false)));
+
+      run(workflow, 1, sent);
+    }
+  }
+
+  @Test
   void aSlowTaskIsHedged() {
     CompletableFuture<Void> end = new CompletableFuture<>();
     during =
