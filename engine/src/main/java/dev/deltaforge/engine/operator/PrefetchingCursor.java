@@ -2,6 +2,7 @@ package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.store.cache.SharedFiles;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
@@ -48,7 +49,10 @@ public final class PrefetchingCursor extends Cursor {
   private static final int MOST_BUFFER_BYTES = 512 << 10;
 
   /** In an outage a read takes long to fail, and the operator must then wait as long again. */
-  private static final int STALL_TIMEOUT_SECONDS = 2;
+  private static final int STALL_TIMEOUT_MILLIS = 2000;
+
+  /** An attempt that has lost a race must soon give its thread to the next stage. */
+  private static final int POLL_MILLIS = 50;
 
   private static final int MOST_OPEN_FILES = 256;
   private static final int ROW_OVERHEAD_BYTES = 64;
@@ -62,6 +66,7 @@ public final class PrefetchingCursor extends Cursor {
   private final Queue<Row> taken = new ArrayDeque<>();
   private long nextAtMisses;
   private boolean ended;
+  private volatile boolean isStopped;
 
   private PrefetchingCursor(
       Cursor rows, Lookups lookups, OperatorContext context, LongSupplier misses) {
@@ -85,7 +90,7 @@ public final class PrefetchingCursor extends Cursor {
 
   @Override
   public boolean next() {
-    if (taken.isEmpty() && !ended && misses.getAsLong() >= nextAtMisses) {
+    if (taken.isEmpty() && !ended && !isStopped && misses.getAsLong() >= nextAtMisses) {
       nextAtMisses = misses.getAsLong() + LEAST_MISSES;
       prefetch(takeRows());
     }
@@ -137,8 +142,11 @@ public final class PrefetchingCursor extends Cursor {
         ranges.add(threads.submit(() -> lookUp(range, files, advanced)));
       }
       threads.shutdown();
-      while (!threads.awaitTermination(STALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        if (!advanced.getAndSet(false)) {
+      for (int stalled = 0; !threads.awaitTermination(POLL_MILLIS, TimeUnit.MILLISECONDS); ) {
+        // The job's code may be on the stack, so the operator's next key ends the attempt.
+        isStopped = TaskMonitor.current().isUnwanted();
+        stalled = advanced.getAndSet(false) ? 0 : stalled + POLL_MILLIS;
+        if (isStopped || stalled >= STALL_TIMEOUT_MILLIS) {
           return;
         }
       }
@@ -153,7 +161,10 @@ public final class PrefetchingCursor extends Cursor {
           .info("Going on without prefetching: {}", e.getCause().toString());
       nextAtMisses = Long.MAX_VALUE;
     } finally {
-      threads.shutdownNow();
+      // An interrupt would close files of the cache that other tasks are reading.
+      if (!isStopped) {
+        threads.shutdownNow();
+      }
     }
   }
 
@@ -164,7 +175,9 @@ public final class PrefetchingCursor extends Cursor {
         ZSetCursor saved = reader.set(context.shardInput().saved().getOrDefault(set, List.of()));
         Consumer<Cursor> followUp = lookups.followUp().open(context, set, reader);
         for (byte[] key : keys) {
-          if (saved.select(key, key.length).next()) {
+          if (isStopped) {
+            return;
+          } else if (saved.select(key, key.length).next()) {
             followUp.accept(saved);
           }
           advanced.set(true);

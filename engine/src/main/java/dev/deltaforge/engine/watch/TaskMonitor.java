@@ -122,6 +122,11 @@ public final class TaskMonitor implements AutoCloseable {
     endIfRestarting();
   }
 
+  /** Returns whether {@link #check} will end the task, because nobody waits for it. */
+  public boolean isUnwanted() {
+    return unwanted;
+  }
+
   private void endIfRestarting() {
     if (mustRestart) {
       throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The task has to start again.");
