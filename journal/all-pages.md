@@ -152,6 +152,7 @@
 - [Noisy pages and a lost zone on 30 machines](noisy-on-thirty.md)
 - [Resident workers on 250 machines](resident-on-250.md)
 - [Resident workers on 500 machines](resident-on-500.md)
+- [Taking the NameNode off a tick's path](early-files.md)
 - [Where the time goes on 500 machines](where-the-time-goes.md)
 
 ## Speed
