@@ -94,12 +94,10 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
   public void run(Cursor nothing, OperatorContext context) {
     PendingOperations operations = InputConfig.of(context).operations();
     Map<Integer, Part> parts = InputConfig.of(context).parts();
+    SmallUploads.prefetch(parts.values(), context.reader().files(), context.memoryBytes() / 8);
     if (InputConfig.of(context).isBulk()) {
-      SmallUploads.prefetch(parts.values(), context);
       return;
-    }
-    SmallUploads.prefetchBeforeScan(parts.values(), context);
-    if (context.shardInput().shard() == 0) {
+    } else if (context.shardInput().shard() == 0) {
       operations.marks().keySet().stream()
           .filter(marked -> !marked.isEmpty())
           .forEach(marked -> sendBare(HexFormat.of().parseHex(marked), context));
@@ -117,7 +115,6 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
                         + " quarantine. If the damage lasts, release them all, and run again.");
           }
         });
-    SmallUploads.prefetch(parts.values(), context);
   }
 
   /** Moves a cursor on a part's index to its next line, which has this number. */
@@ -190,20 +187,8 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
 
     private SmallUploads() {}
 
-    static void prefetch(Collection<Part> parts, OperatorContext context) {
-      prefetch(parts, context.reader().files(), context.memoryBytes() / 8, MOST_BYTES);
-    }
-
-    /** The scan needs only a file's keys, so a larger one loads while the changes are detected. */
-    static void prefetchBeforeScan(Collection<Part> parts, OperatorContext context) {
-      prefetch(parts, context.reader().files(), context.memoryBytes() / 8, ALWAYS_BYTES);
-    }
-
-    /**
-     * Chooses files in the order of their parts, up to so many bytes in all, and asks for those of
-     * at most {@code largestBytes}.
-     */
-    static void prefetch(Collection<Part> parts, FileIO files, long budgetBytes, int largestBytes) {
+    /** Asks for the files in the order of their parts, up to so many bytes in all. */
+    static void prefetch(Collection<Part> parts, FileIO files, long budgetBytes) {
       Map<String, Use> uses = new LinkedHashMap<>();
       for (Part part : parts) {
 
@@ -224,9 +209,7 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
         long length = file.getValue().end();
         if (length <= room && file.getValue().isWorthPrefetching()) {
           room -= length;
-          if (length <= largestBytes) {
-            files.prefetch(file.getKey(), (int) length);
-          }
+          files.prefetch(file.getKey(), (int) length);
         }
       }
     }

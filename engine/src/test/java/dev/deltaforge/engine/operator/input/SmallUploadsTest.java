@@ -14,8 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SmallUploadsTest implements FileIO {
-  private static final int ANY_SIZE = Integer.MAX_VALUE;
-
   private final List<String> hints = new ArrayList<>();
 
   @Test
@@ -26,8 +24,7 @@ class SmallUploadsTest implements FileIO {
             part("a", 100, null),
             part("b", 100, new Part.Original("b.gz", 5, 700))),
         this,
-        10_000,
-        ANY_SIZE);
+        10_000);
 
     assertThat(hints).containsExactly("a 300", "b 100", "b.gz 705");
   }
@@ -41,21 +38,9 @@ class SmallUploadsTest implements FileIO {
             part("b", 10 << 20, null),
             part("c", 100, null)),
         this,
-        18 << 20,
-        ANY_SIZE);
+        18 << 20);
 
     assertThat(hints).containsExactly("a " + (10 << 20), "c 100");
-  }
-
-  @Test
-  void aFileThatIsLeftForLaterKeepsItsShareOfTheBudget() {
-    SmallUploads.prefetch(
-        List.of(part("later", 600, null), part("a", 300, null), part("b", 300, null)),
-        this,
-        1000,
-        500);
-
-    assertThat(hints).containsExactly("a 300");
   }
 
   /** Otherwise an upload that is dealt to 64 shards would be read 32 times over. */
@@ -66,7 +51,7 @@ class SmallUploadsTest implements FileIO {
       int end = shard * partBytes;
       Segment index = segment("a", end - partBytes + 100, 100);
       Part part = new Part(index, segment("a", end, partBytes - 100), 1 << 20, null, null, null);
-      SmallUploads.prefetch(List.of(part), this, 64 << 20, ANY_SIZE);
+      SmallUploads.prefetch(List.of(part), this, 64 << 20);
     }
 
     assertThat(hints.stream().mapToLong(hint -> Long.parseLong(hint.substring(2))).sum())
