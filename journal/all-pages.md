@@ -121,6 +121,7 @@
 - [Resident workers](resident-workers.md) †
 - [One worker, in a process that can be ended](one-worker.md)
 - [Pairs of workers, in place of a standby](worker-pairs.md)
+- [Where a run goes](where-runs-go.md)
 - [What idle workers cost](idle-workers.md)
 - [A burst of uploads](upload-bursts.md)
 - [Packs, one committer, and ingest processes](packs.md)
