@@ -111,6 +111,7 @@
 - [From 5 workers to 253](scale.md)
 - [Three misses on 253 workers](after-253.md)
 - [Why a wide build is slower for each worker](wide-builds.md)
+- [Less to do in a build and in a large tick](lighter-builds.md)
 - [A build's shuffle over a grid](grid-shuffle.md)
 - [How wide a run is](width.md)
 - [A lost worker and a new leader: both were one cold lane](cold-workers.md) †

@@ -58,7 +58,7 @@ These are shares of `d0316ed3` at `66c65dc5f`, from `qa/benchmarks/run refreshes
 
 The first sitting's host was busy at times, which shows in the cold builds and in TPC-H, whose servers run one after the other.
 
-**A web tick waits 22 ms longer than in `d0316ed3`,** with two shards or four. We found that only now. It is as much as a small tick's upload has lost, so we suspect the single request, but did not trace it. A next try should parse each file as soon as it has arrived, without giving a slow client a turn.
+**A web tick waits 22 ms longer than in `d0316ed3`,** with two shards or four. We found that only now. It is as much as a small tick's upload has lost, so we suspect the single request, but did not trace it. A next try should parse each file as soon as it has arrived, without giving a slow client a turn. [A later trial](lighter-builds.md#what-040-made-slower) cleared the single request.
 
 Of the older limits, in single runs:
 

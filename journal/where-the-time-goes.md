@@ -106,7 +106,7 @@ Nothing was lost or wrong, and no run failed or started again after a fault. The
 - **Spark starts for nothing.** The first tick of 8 times the size, and that of 48, started 490 executors and ran no task on them. Each waited 6 to 7 s for that, and the executors used 2,400 and 2,900 core-seconds.
 - **A worker on probation doubles its partner's work.** The partner runs both tasks in turn, however long they are. One such machine ended the last five of the giant's seven stages. Its map ended after 20.6 s, where all others had ended after 13.3 and nine tenths after 7.7. That cost 12 of the run's 43 s.
 - **A large run has uneven shards.** It takes a multiple of the pairs' 400, here 1,600 for 2,000 partitions. So a quarter of the tasks have two partitions: 390 MB against 195. Such a task ended the build's map, and had begun only after 99 s.
-- **The fetch stage reads far more in a larger tick.** It read 0.6 GB in a tick and 0.9 at twice the size, but 28 GB at 8 times and 166 at 48, which is more than the uploads. That stage then took 3.3 and 16.7 s. We have not traced the cause.
+- **The fetch stage reads far more in a larger tick.** It read 0.6 GB in a tick and 0.9 at twice the size, but 28 GB at 8 times and 166 at 48, which is more than the uploads. That stage then took 3.3 and 16.7 s. [It was in proportion](lighter-builds.md#the-fetch-stage-read-in-proportion): the meter missed what a small tick reads.
 - **On few workers, a large tick starts again on Spark when it is nearly done.** In the rehearsal, 9 workers had the same pages each. Their ticks of 8 and 48 times the size had reached the first reducers after 3 and 9 s of the run, and then started again. The runs took 35 and 46 s. That did not happen on 490.
 - **`verify` took 655 s,** where the last trial's took 405. It has 334 tasks, and hedged none: one map took 223 s against a median of 146. It ran beside the compaction that followed the 25%, and its checks of the files took 228 s.
 
