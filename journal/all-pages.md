@@ -70,6 +70,8 @@
 - [The switch](switch.md)
 - [When a small change fans out](fan-out.md)
 - [Merges that give way](merges.md)
+- [Compaction without pauses](compaction-without-pauses.md)
+- [Backup and `verify` at size](backup-and-verify-at-size.md)
 - [Record bodies in blob files](blob-files.md)
 - [A kept version costs its changed bytes](body-differences.md)
 
