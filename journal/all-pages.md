@@ -71,6 +71,7 @@
 - [When a small change fans out](fan-out.md)
 - [Merges that give way](merges.md)
 - [Compaction without pauses](compaction-without-pauses.md)
+- [TPC-H's CPU time, again](tpch-cpu-again.md)
 - [Backup and `verify` at size](backup-and-verify-at-size.md)
 - [Record bodies in blob files](blob-files.md)
 - [A kept version costs its changed bytes](body-differences.md)

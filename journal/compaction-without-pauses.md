@@ -22,7 +22,8 @@ A lone server on 8 quiet cores, with the two commits in turn. Each ran three tim
 The first run of `64199be5e` had a busy host, and fell behind. In the heavier load **the median wait is a fifth longer than in its quiet run**, probably because the compaction that used to be lost now gets done.
 What is left of the disk's peaks is clean-up's period: without a pause of a second it comes every 30 s, and until then the uploads and the emptied files stay. After each one the store took 2.7 to 4.0 GB.
 
-LONGRUNS
+On a local cluster of two workers and a busy machine, with 1 GB in the partition and a batch every second, we have one run of each, and only the servers' times of their runs. Those of `64199be5e` had a median of 0.56 s and a longest of 4.3. Now they have 0.68 and 1.5.
+With four times the words, five long rounds ran on the workers, the slowest of 65 batches waited 1.9 medians, and `verify` agreed.
 
 ## The changes
 
