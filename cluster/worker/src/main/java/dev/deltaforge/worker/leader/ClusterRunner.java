@@ -116,7 +116,8 @@ public final class ClusterRunner implements Runner {
   public long mostBytes() {
     int small = smallShards();
     if (small == 0) {
-      return Long.MAX_VALUE;
+      // The executors may hold pairs of their own.
+      return large.mostBytes();
     } else if (settings.bytesAShard().isPresent()) {
       return (long) ((double) settings.bytesAShard().getAsLong() * small);
     }
@@ -130,13 +131,16 @@ public final class ClusterRunner implements Runner {
   public Runner large() {
     Pairs pairs = placement.view().pairs();
     return pairs.shards() == 0
-        ? large
+        ? large.large()
         : large.placedBy((shard, shards) -> Optional.of(hostOf(pairs, shard, shards)));
   }
 
   @Override
   public void growTo(long inputBytes) {
     placement.growTo(inputBytes);
+    if (smallShards() == 0) {
+      large.growTo(inputBytes);
+    }
   }
 
   @Override
@@ -181,7 +185,7 @@ public final class ClusterRunner implements Runner {
   /** The workers have threads apart for work without a shuffle. */
   @Override
   public Runner backgroundInPlace() {
-    return smallShards() > 0 ? this : background();
+    return smallShards() > 0 ? this : large.backgroundInPlace();
   }
 
   @Override

@@ -135,6 +135,26 @@ final class OnDemandRunner implements Runner {
   }
 
   @Override
+  public long mostBytes() {
+    return ask(Runner::mostBytes);
+  }
+
+  @Override
+  public Runner large() {
+    return new OnDemandRunner(holder, runner -> view.apply(runner).large());
+  }
+
+  @Override
+  public void growTo(long inputBytes) {
+    var unused =
+        ask(
+            runner -> {
+              runner.growTo(inputBytes);
+              return runner;
+            });
+  }
+
+  @Override
   public int cores() {
     return ask(Runner::cores);
   }
@@ -157,6 +177,11 @@ final class OnDemandRunner implements Runner {
   @Override
   public Runner background() {
     return new OnDemandRunner(holder, runner -> view.apply(runner).background());
+  }
+
+  @Override
+  public Runner backgroundInPlace() {
+    return new OnDemandRunner(holder, runner -> view.apply(runner).backgroundInPlace());
   }
 
   @Override
