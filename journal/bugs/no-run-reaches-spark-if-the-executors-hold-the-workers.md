@@ -1,6 +1,6 @@
 # No run reached Spark if the executors held the workers
 
-**Found by** `CancelledStageIT`, after [runs got an explicit place](../where-a-run-goes.md). It was never released.
+**Found by** `CancelledStageIT`, after [runs got an explicit place](../where-runs-go.md). It was never released.
 
 **How it showed.** A server with `--spark` and no ingest processes made every run on the pairs, whatever its size or `runBytes`. The test saw no Spark stage to cancel.
 
