@@ -32,7 +32,7 @@ Three smaller changes were not timed alone. The callers of a shared step no long
 ## On one machine
 
 A local cluster had 8 workers on 16 quiet cores, and each call to the NameNode was delayed by 5 ms. Markers were off, as they are for small pages beyond 128 workers. Each worker took two uploads of 2.9 MB, and a figure is the median of nine ticks.
-The builds took turns, and `verify` agreed each time. The first of three runs of `64199be5e` overran our time limit, so it has two. `8bc9fe322` also has other changes of that day.
+The builds took turns, and `verify` agreed each time. The first of three runs of `64199be5e` overran our time limit, so it has two. `8bc9fe322` also has other changes of that day, and the scan that we [removed later](#on-32-machines).
 
 | | `64199be5e` | `8bc9fe322` |
 | --- | --- | --- |
@@ -69,12 +69,15 @@ Samples of the waiting threads showed where a typical upload's 0.9 s goes: 0.05 
 
 - **Our guess that commits wait for the NameNode was wrong here.** A call took 4 ms. Of a commit's time, 78% went to the entry's own pipeline, through five DataNodes that were busy with the packs.
 - **The last upload is one whose pipeline crosses a slow machine.** Its write is hedged after 0.75 s. At first a pack of 6 MB had three pieces, of which the later two were hedged only after 1.5 s, and one tick took 2.55 s. So a shared pack is now one piece.
-- **The scan became slower,** since it waited for the whole pack to be prefetched. It now reads the keys first, and a file of over 4 MiB loads while the changes are detected. That came after this trial, and was not timed by itself.
+- **The scan became slower,** since it waited for the whole pack to be prefetched. That stays so. `32b32e728` read the keys first, and loaded a file of over 4 MiB while the changes were detected, for one more call to open it.
+  On four shared cores, in turns, the stages up to the map then took 0.19, 0.14 and 0.10 s, against 0.13, 0.13 and 0.15. So we removed it. It may yet pay on separate machines, where we did not try it.
 
 ## The CPU time
 
 On those machines a worker spent about 0.1 core-s on its 17 MB of uploads, of a tick's 0.4: half to parse them, and a quarter to write the pack. Unpacking zstd is a quarter of a warm parse, and nothing else has over a tenth. So we changed no parser.
 The copy from memory into a shared pack adds 4 ms. The replicas remain: to avoid them takes markers, which would cost 480,000 questions a tick on 490 owners, at [0.3 core-ms each](wide-ingest.md).
+
+The fixes between 0.4.0 and `64199be5e` did not slow a lone server's uploads. In one run each of `qa/benchmarks/run refreshes --against`, where both take each batch in turn, eight warm recrawls cost 0.98 of 0.4.0's with small pages and 1.02 with web pages. Their waits were 0.99 and 1.05.
 
 ## What stands in the way
 
