@@ -159,6 +159,7 @@
 - [Resident workers on 500 machines](resident-on-500.md)
 - [Taking the NameNode off a tick's path](early-files.md)
 - [Where the time goes on 500 machines](where-the-time-goes.md)
+- [The tails of stages on the resident workers](long-tails.md)
 
 ## Speed
 

@@ -29,7 +29,7 @@ Idle workers help those that queue only if there are enough for all. After the l
 `qa/benchmarks/residents/run` has three benchmarks. `tails` runs the real scheduler and exchange on 36 owners and 8 spares, whose tasks sleep. `ticks` runs the real engine and leader with hundreds of links, and verifies the store at the end.
 `replay` orders the tasks of one such tick again, of 400 stand-ins that answer after 10 to 40 ms, and so shows the leader's share alone.
 
-`64199be5e` and the same commit with only these changes took turns on a quiet machine of 32 cores, three times each. The figures are seconds, as the median and the range. In one run of the new code the host took a sixth of the CPU time, and that run is each range's upper end.
+`64199be5e` and the same commit with only these changes took turns on a quiet machine of 32 cores, three times each. The figures are seconds, as the median and the range. In one run of the new code the cores waited 510 s for their host, and that run is each range's upper end.
 
 | `tails` | before | now | mostly by |
 | --- | --- | --- | --- |
@@ -57,7 +57,9 @@ These workers share one warm JVM, so the retry's own gain does not show.
 So we expect about 15 ms a stage from the leader, and 0.1 s a tick. That is less than we had hoped for.
 
 **`ticks` showed no gain.** With 81 real workers a run's stages took 0.34 s (0.32 to 0.37) before, and 0.36 (0.35 to 0.66) now, and the leader's CPU time rose from 0.56 s to 0.68 (0.62 to 0.80). There the workers share 8 cores, so nothing can overlap.
-With 400 links to one worker, the stages took 1.26 s (1.20 to 1.35) before, and 1.56 (1.46 to 2.05) now.
+With 400 links to one worker, the stages took 1.26 s (1.20 to 1.35) before, and 1.56 (1.46 to 2.05) now. We suspect that worker's one lock, which 15 threads shared and a relay took for each piece. It now takes it for each reader, and two pairs of runs on a busy machine then gave 2.00 and 2.03 s before, and 2.58 and 1.89 now. That settles nothing.
+
+Without a cluster, `small-runs` published one page in 83 to 97 ms before, and 68 to 99 now, as the medians of three runs each on a busy machine.
 
 ## Our mistakes
 
