@@ -12,7 +12,7 @@ These decisions explain today's design.
 - [Route a hot key's values by their own hash](hot-keys.md).
 - [Top-k reads a short head of the saved values](top-k.md).
 - [Choose an incremental or a full run by measured cost](switch.md).
-- [Compaction gives way to runs](merges.md).
+- [Compaction gives way to runs](merges.md), and [its long merges go on beside them](compaction-without-pauses.md).
 - [A loop saves how its rounds differ](loops.md).
 - [Bound the backlog, and slice large runs](bounded-runs.md).
 
@@ -50,6 +50,7 @@ These decisions explain today's design.
 - [Use only Spark's public API, and put the rest in a plug-in](stock-spark.md).
 - [Small runs go to pairs of workers](worker-pairs.md). Replaces [the standby](standby.md) and [homes](spark-homes-and-cache.md).
 - [Elect the leader through the store](store-election.md). Replaces [ZooKeeper's election](server.md).
+- [A run stays on the pairs unless Spark repays its start](where-runs-go.md).
 - [When the pairs cannot finish a run, Spark takes it](handover.md).
 - [No zone holds all replicas of anything](zones.md).
 - [Where the time goes on 500 machines](where-the-time-goes.md).

@@ -196,6 +196,7 @@
 - [WARC goes straight into rows](warc-into-rows.md)
 - [Ordinary files](ordinary-files.md)
 - [What an idle server costs](idle-servers.md)
+- [Renamed words](renamed-words.md)
 
 ## A job's code
 

@@ -62,6 +62,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A build doubled the calls that a costly map made at once](a-build-doubles-the-calls-of-a-costly-map.md)
 - [A build that lost its jump kept folders far ahead](a-branch-that-lost-its-jump-keeps-folders-far-ahead.md)
 - [A build's costly map stopped the live job's versions](a-builds-costly-map-stops-the-live-jobs-versions.md)
+- [A build's lease on a lost entry stopped clean-up](a-builds-lease-on-a-lost-entry-stops-clean-up.md)
 - [A busy server committed to the store that took its path](a-busy-server-commits-to-the-store-that-took-its-path.md)
 - [A busy server never accepted a large recrawl](a-large-recrawl-with-revisits-is-never-accepted-by-a-busy-server.md)
 - [A busy server never quarantined a record that exhausted the heap](a-busy-server-never-quarantines-a-record-that-exhausts-the-heap.md)
@@ -119,6 +120,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A column that replaced a renamed one kept its old values](a-column-that-replaces-a-renamed-one-keeps-old-values.md)
 - [A comma bound as tightly as a join](a-comma-bound-as-tightly-as-a-join.md)
 - [A command gave up on a restarting server](command-gives-up-on-a-restarting-server.md)
+- [A comment stopped the PostgreSQL sink](a-comment-stopped-the-postgres-sink.md)
 - [A compaction brought back what a lake source had skipped](a-compaction-brings-back-what-a-lake-source-skipped.md)
 - [A completed list got a sound record quarantined](a-completed-list-quarantines-a-sound-record.md)
 - [A compressed 403 refused its archive](a-compressed-403-refuses-its-archive.md)
@@ -156,6 +158,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A cut-off broker hid a tombstone](a-cut-off-broker-hides-a-tombstone.md)
 - [A cut-off broker stopped a source for good](a-cut-off-broker-stops-a-source-for-good.md)
 - [A cutover failed on batches that a rival had cleaned up](a-cutover-fails-on-batches-that-a-rival-has-cleaned-up.md)
+- [A cutover without a server took the pending batches along](a-cutover-without-a-server-takes-batches-along.md)
 - [A damaged store left its late batches behind](a-damaged-store-leaves-its-late-batches-behind.md)
 - [A data-only restore left a PostgreSQL table stale](a-data-only-restore-leaves-a-postgres-table-stale.md)
 - [A data-only restore was still missed (partly open)](a-data-only-restore-was-still-missed.md)
@@ -175,6 +178,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A deployment kept stale line numbers](deploy-keeps-stale-line-numbers.md)
 - [A deployment that respelled a field erased it in the live job](a-deployment-that-respells-a-field-erases-it-in-the-live-job.md)
 - [A deposed NameNode made a batch of stale files](deposed-namenode-makes-a-batch-of-stale-files.md)
+- [A deposed leader could end its successor's application](a-deposed-leader-may-end-its-successors-application.md)
 - [A descending set turned sound records into failures](a-descending-set-in-a-row-turns-sound-records-into-failures.md)
 - [A discarded job stayed in memory](a-discarded-job-stays-in-memory.md)
 - [A disk that hung under a costly map stopped all versions, and `cancel`](a-hung-disk-under-a-costly-map-stops-all-versions.md)
@@ -182,6 +186,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A double was rounded to a float until the cutover](a-double-is-rounded-to-a-float-until-the-cutover.md)
 - [A double was still rounded if the upgrade came during its deployment](a-double-is-rounded-after-an-upgrade-during-its-deployment.md)
 - [A dozen slow clients shut out large uploads](a-dozen-slow-clients-shut-out-large-uploads.md)
+- [A drop after noise ended a quarantine](a-drop-after-noise-ends-a-quarantine.md)
 - [A dropped input uses up the quarantine limit](dropped-input-uses-up-the-quarantine-limit.md)
 - [A dropped table lost all its Iceberg tags](a-dropped-table-loses-all-its-iceberg-tags.md)
 - [A failed deployment's answers went to a corrected function](abandoned-answers-return-unannounced.md)
@@ -290,6 +295,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A killed server's compaction kept its files](a-killed-servers-compaction-keeps-its-files.md)
 - [A killing record was never quarantined if each start had a new temporary folder](a-killing-record-is-never-quarantined-if-each-start-has-a-new-tmp.md)
 - [A killing record was never quarantined if pods started slowly](a-killing-record-is-never-quarantined-if-pods-start-slowly.md)
+- [A lack of memory in a future went unseen](a-lack-of-memory-in-a-future-goes-unseen.md)
 - [A lack of memory that the job caught gave wrong rows on the workers](a-caught-lack-of-memory-gives-wrong-rows-on-the-workers.md)
 - [A lagging consumer's changes exhausted the heap](a-lagging-consumers-changes-exhaust-the-heap.md)
 - [A lake file that was added again under its old name was not read](a-file-that-is-added-again-under-its-old-name-is-not-read.md)
@@ -298,6 +304,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A late `sink sync` took the target back from a restored store](a-late-sink-sync-takes-the-target-back.md)
 - [A late batch for a dropped input failed a deployment](a-late-batch-for-a-dropped-input-fails-a-deployment.md)
 - [A late change to a huge array is seen until a later row undoes it (open)](a-late-change-to-a-huge-array-that-a-later-row-undoes-is-seen.md)
+- [A late copy of `cancel` stopped a later run](a-late-cancel-stops-a-later-run.md)
 - [A late line revived what a snapshot had deleted](a-late-line-revives-what-a-snapshot-deleted.md)
 - [A late request deleted a table that the OpenSearch sink kept](a-late-request-deletes-a-table-that-the-opensearch-sink-keeps.md)
 - [A later entry hid a pin that a slow clock had dated](a-later-entry-hides-a-pin-that-a-slow-clock-dated.md)
@@ -311,6 +318,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A leader with an older `--keep` expired what the store was told to keep](a-leader-with-an-older-keep-expires-what-the-store-was-told-to-keep.md)
 - [A leader's own call hid its closed port](a-leaders-own-call-hides-its-closed-port.md)
 - [A leap second merged two input keys](a-leap-second-merges-two-input-keys.md)
+- [A library's computed name escaped `--reread`](a-librarys-computed-name-escapes-reread.md)
 - [A line without its order field undid newer records](a-line-without-its-order-value-undoes-newer-records.md)
 - [A link hid the folder `deleted=true`, and its deletes became upserts](a-link-hides-a-partition-folder.md)
 - [A link in the inbox showed a file that its maker could not read](a-link-in-the-inbox-shows-a-file-that-its-maker-cannot-read.md)
@@ -359,6 +367,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A new field released a table source's quarantined records](a-new-field-releases-a-table-sources-quarantined-records.md)
 - [A new file with an earlier name and bytes was dropped](a-new-file-with-an-earlier-name-and-bytes-is-dropped.md)
 - [A new key emptied a user's PostgreSQL column](a-new-key-empties-a-users-postgres-column.md)
+- [A new leader explained away a gap](a-new-leader-explained-away-a-gap.md)
 - [A new leader ignored an approval](a-new-leader-ignores-an-approval.md)
 - [A new project did not build under a percent sign](a-new-project-does-not-build-under-a-percent-sign.md)
 - [A new record rested on a base that only a cache had](a-new-record-rests-on-a-base-that-only-a-cache-has.md)
@@ -415,7 +424,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A record that kills the process is never named](a-record-that-kills-the-process-is-never-named.md)
 - [A record that waits stops runs for ever](a-record-that-waits-stops-runs-for-ever.md)
 - [A recrawl with few changes left the preferred workers](a-recrawl-with-few-changes-leaves-the-preferred-workers.md)
+- [A recrawl with few changes waited for Spark to start](a-recrawl-with-few-changes-waits-for-spark-to-start.md)
 - [A redirect that escaped an apostrophe counted as one to itself](a-redirect-that-escapes-an-apostrophe-counts-as-a-loop.md)
+- [A redirect to the host's own spelling with ß deleted its page](a-redirect-to-a-sharp-s-deletes-its-page.md)
 - [A refusal before the first batch of an upgrade is not final (open)](a-refusal-before-the-first-batch-of-an-upgrade-is-not-final.md)
 - [A refusal before the first run of an upgrade was not final](a-refusal-before-the-first-run-of-an-upgrade-is-not-final.md)
 - [A refused batch barred the way back](refused-batch-bars-the-way-back.md)
@@ -515,6 +526,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A restored store forgot a failed run's answers](a-restored-store-forgets-a-failed-runs-answers.md)
 - [A resumed build failed on a record that is in quarantine](a-resumed-build-fails-on-a-record-that-is-in-quarantine.md)
 - [A resumed build lost all its slices after a version](a-resumed-build-loses-all-its-slices-after-a-version.md)
+- [A retention below the declared one hid a delete](a-retention-below-the-declared-one-hid-a-delete.md)
 - [A retired job refused batches](retired-job-refuses-batches.md)
 - [A retired worker kept a node's status unhealthy](a-retired-worker-keeps-a-nodes-status-unhealthy.md)
 - [A retyped key lost a user's values in PostgreSQL](a-retyped-key-loses-a-users-postgres-values.md)
@@ -573,6 +585,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A sink with another prefix dropped the first prefix's tables](a-sink-with-another-prefix-drops-the-first-prefixs-tables.md)
 - [A sink's URL chose a class to run](a-sinks-url-chooses-a-class-to-run.md)
 - [A sink's password went to whichever host was named](a-sinks-password-goes-to-whichever-host-is-named.md)
+- [A skip hid an ALTER TABLE](a-skip-hid-an-alter-table.md)
 - [A skipped batch over several inputs stops the restored store](a-skipped-batch-over-several-inputs-stops-the-restored-store.md)
 - [A sliced `verify` failed a sound version](a-sliced-verify-fails-a-sound-version.md)
 - [A sliced `verify` filled the store's disk](a-sliced-verify-fills-the-stores-disk.md)
@@ -592,6 +605,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A small page with an unclosed link filled the heap](an-unclosed-link-fills-the-heap.md)
 - [A small result window stopped the OpenSearch sink](a-small-result-window-stops-the-opensearch-sink.md)
 - [A snapshot deleted a batch that was accepted while its guard looked](snapshot-guard-misses-a-batch-accepted-meanwhile.md)
+- [A snapshot in milliseconds replaced newer records](a-snapshot-in-milliseconds-replaces-newer-records.md)
 - [A snapshot of a file that was still open deleted the rest](a-snapshot-of-an-open-file-deletes-the-rest.md)
 - [A snapshot of many files slipped past its guard](snapshot-of-many-files-slips-past-its-guard.md)
 - [A snapshot starved beside refetches](a-snapshot-starves-beside-refetches.md)
@@ -605,6 +619,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A source's warnings showed URLs to any reader](a-sources-warnings-show-urls-to-any-reader.md)
 - [A staged export discarded quarantined records](a-staged-export-discards-quarantined-records.md)
 - [A staged file passed by the new job's check](staged-file-passes-by-the-new-check.md)
+- [A stale catalog cost a committed version its files](a-stale-catalog-cost-a-committed-version-its-files.md)
 - [A static ObjectMapper could not run on Spark](a-static-object-mapper-cannot-run-on-spark.md)
 - [A static initializer that never ended hung every run](a-static-initializer-that-never-ends-hangs-every-run.md)
 - [A step that compressed was rebuilt for files that it never read](a-step-that-compresses-is-rebuilt-for-files-it-never-reads.md)
@@ -625,6 +640,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A table source merged keys of another type](a-table-source-merges-keys-of-another-type.md)
 - [A table's source stayed wrong after a salvage](a-table-source-stays-wrong-after-a-salvage.md)
 - [A takeover of a served copy loses the last batches](a-takeover-of-a-served-copy-loses-the-last-batches.md)
+- [A takeover served an older version](a-takeover-serves-an-older-version.md)
 - [A takeover that came before its file is refused for good](a-takeover-that-came-before-its-file-is-refused-for-good.md)
 - [A takeover under load seals the store and cannot finish](a-takeover-under-load-seals-the-store-and-cannot-finish.md)
 - [A team's exclusion of bad nodes stopped every run](a-teams-exclusion-of-bad-nodes-stops-every-run.md)
@@ -686,6 +702,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An ALTER TABLE left old values in Debezium's input](an-alter-table-leaves-old-values-in-a-debezium-input.md)
 - [An Iceberg column that was dropped and added again stayed null](an-iceberg-column-that-is-added-again-stays-null.md)
 - [An Iceberg sink on HDFS never worked from a local store](an-iceberg-sink-on-hdfs-never-works-from-a-local-store.md)
+- [An OpenSearch id was not its key](an-opensearch-id-was-not-its-key.md)
 - [An OpenSearch shard that came back empty was called up to date](an-opensearch-shard-that-comes-back-empty-is-called-up-to-date.md)
 - [An XPath expression from a service mixes rows](an-xpath-expression-from-a-service-mixes-rows.md)
 - [An `Optional` in an `Optional` was shown as one value](nested-optionals-read-as-one-value.md)
@@ -709,6 +726,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An empty CSV in a snapshot deleted its records](an-empty-csv-in-a-snapshot-deletes-its-records.md)
 - [An empty argument submitted the current folder](an-empty-argument-submits-the-current-folder.md)
 - [An endless recursion before a long chain was not quarantined](an-endless-recursion-before-a-chain-is-not-quarantined.md)
+- [An equally large lake file passed for the old one](an-equally-large-lake-file-passed-for-the-old-one.md)
 - [An erased key stayed in the version log](an-erased-key-stays-in-the-version-log.md)
 - [An erased record stayed in a failed deployment's report](an-erased-record-stays-in-a-failed-deployments-report.md)
 - [An erased record stayed in the hold that had shown it](an-erased-record-stays-in-a-hold.md)
@@ -719,6 +737,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An expired Debezium topic passed if it was first read as plain records](an-expired-debezium-topic-passed-if-first-read-as-plain.md)
 - [An expired receipt was told to try again for ever](an-expired-receipt-is-told-to-try-again.md)
 - [An export deleted a user's converted copy of its file](export-deletes-a-converted-file.md)
+- [An export forgot that a date was a snapshot's](an-export-forgets-that-a-date-is-a-snapshots.md)
 - [An export forgot the date of a revisit](an-export-forgets-the-date-of-a-revisit.md)
 - [An export from servers was empty after a loss of power](export-from-servers-is-empty-after-power-loss.md)
 - [An export left tables of two versions in its folder](export-mixes-two-versions.md)
@@ -804,23 +823,28 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Compacted tombstones went unnoticed after a load or a new retention](compacted-tombstones-go-unnoticed-after-a-load-or-a-new-retention.md)
 - [Compaction between runs filled the disk for good](idle-compaction-fills-the-disk-for-good.md)
 - [Compaction between two reads hid a delete](compaction-between-two-reads-hides-a-delete.md)
+- [Compaction never ends without pauses](compaction-never-ends-without-pauses.md)
 - [Copies of one page exhausted the heap](copies-of-one-page-exhaust-the-heap.md)
 - [Copying a shared map quarantined a sound record](copying-a-shared-map-quarantines-a-sound-record.md)
 - [Crafted Parquet files passed by their charge](parquet-pages-pass-by-their-charge.md)
 - [Damage in a dropped input stopped each full run on request](damage-in-a-dropped-input-stops-a-full-run.md)
 - [Damaged order values stopped all runs](damaged-order-values-stop-all-runs.md)
+- [Debezium sends the name of an inner array](debezium-sends-an-inner-arrays-name.md)
 - [Debezium turned a numeric NaN into null](debezium-turns-a-numeric-nan-into-null.md)
 - [Debezium turns a column of the type `name` into null](debezium-turns-a-name-into-null.md)
 - [Deleted records stayed in the dictionary for good](deleted-records-stay-in-the-dictionary-for-good.md)
 - [Deletes that were compacted away stayed in the input](kafka-deletes-that-were-compacted-away-stay-in-the-input.md)
 - [Deploying a job twice hid its hold](deploying-a-job-twice-hides-its-hold.md)
+- [Each new connection read the whole table of sockets](new-connections-each-read-the-table-of-sockets.md)
 - [Each path in the inbox had all processes scanned](many-inbox-paths-scan-all-processes-for-each.md)
 - [Each poison record leaks a copy of the job](each-poison-record-leaks-a-copy-of-the-job.md)
 - [Erasing beside a held deployment kept the record](erasing-beside-a-held-deployment-keeps-the-record.md)
 - [Erasing kept an answer if a version came between its steps](erasing-keeps-an-answer-if-a-version-comes-between-its-steps.md)
 - [Erasing kept the answers of a cancelled deployment](erasing-keeps-the-answers-of-a-cancelled-deployment.md)
+- [Every task of a long stage got a second attempt](every-task-of-a-long-stage-gets-a-second-attempt.md)
 - [Executors lacked a library for the check of saved records](executors-lack-a-library-for-the-check-of-saved-records.md)
 - [Executors with other settings published wrong rows](executors-with-other-settings-publish-wrong-rows.md)
+- [Files of one tick of the clock were taken by name](files-of-one-tick-were-taken-by-name.md)
 - [Files that a costly map read for each value hid a step's new file](files-that-a-costly-map-reads-for-each-value-hide-a-steps-new-file.md)
 - [Filters on an older Iceberg tag went wrong once a field was required or retyped](an-older-iceberg-tag-is-filtered-by-the-newest-schema.md)
 - [Flattened events kept deleted rows](flattened-debezium-events-keep-deleted-rows.md)
@@ -854,6 +878,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Nested values of Kafka Connect were not converted](nested-values-of-kafka-connect-are-not-converted.md)
 - [New fields used up a PostgreSQL table's columns](new-fields-used-up-a-postgres-tables-columns.md)
 - [Ninety tables stopped the OpenSearch sink](ninety-tables-stop-the-opensearch-sink.md)
+- [No run reached Spark if the executors held the workers](no-run-reaches-spark-if-the-executors-hold-the-workers.md)
 - [No task read past the disk cache](no-task-reads-past-the-disk-cache.md)
 - [Noise brought back a removed record](noise-brings-back-a-removed-record.md)
 - [Obsolete receipts were called a bad request](obsolete-receipts-are-called-a-bad-request.md)
@@ -862,6 +887,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Older Iceberg tags matched no filter after a new field](an-older-iceberg-tag-matches-no-filter-after-a-new-field.md)
 - [Older records of one source undid another's](older-records-of-one-source-undid-anothers.md)
 - [On Java 24, a value inside a JDK object mixes rows](on-java-24-a-value-inside-a-jdk-object-mixes-rows.md)
+- [One batch of too many files filled the heap](one-batch-of-too-many-files-fills-the-heap.md)
 - [One damaged file could take many full runs to mend](one-damaged-file-takes-many-full-runs-to-mend.md)
 - [One damaged file left many kept versions unreadable for good](a-damaged-derived-file-leaves-kept-versions-unreadable.md)
 - [One error within a request closed the S3 client for good](one-error-closes-the-s3-client-for-good.md)
@@ -892,6 +918,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [One worker's full scratch disk drops an archive's pages](one-workers-full-scratch-disk-drops-an-archives-pages.md)
 - [One worker's full scratch disk refuses sound batches for good](one-workers-full-scratch-disk-refuses-sound-batches-for-good.md)
 - [One worker's hung disk stopped all versions](one-workers-hung-disk-stops-all-versions.md)
+- [Only PostgreSQL's old rows were checked](only-postgres-old-rows-were-checked.md)
 - [OpenSearch found a deleted key by its id](opensearch-finds-a-deleted-key-by-its-id.md)
 - [OpenSearch lost rows for good under an async translog](opensearch-loses-rows-for-good-under-an-async-translog.md)
 - [Order values outlived two deployments without a batch](order-values-outlive-two-deployments-without-a-batch.md)
@@ -960,6 +987,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Stray quotes swallowed rows under a header with CR LF](stray-quotes-swallow-rows-under-a-header-with-cr-lf.md)
 - [Swapped values mixed rows without a warning](swapped-values-mix-rows-without-warning.md)
 - [Tasks carried a sink's password in the clear](tasks-carry-a-sinks-password-in-the-clear.md)
+- [Temporary files bypassed Spark's encryption](temporary-files-bypass-sparks-encryption.md)
 - [The Iceberg sink overwrote a user's tag](the-iceberg-sink-overwrites-a-users-tag.md)
 - [The Iceberg sink removed a tag that was made during a step](the-iceberg-sink-removes-a-users-tag-that-was-made-during-a-step.md)
 - [The Java client could ask for another key, or deliver damaged changes](the-client-alters-keys-and-changes.md)
@@ -1097,6 +1125,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [`tryMap` left a buffer in the next record's row](trymap-leaves-a-buffer-in-the-next-record.md)
 - [`tryMap` publishes a fault of the installation](trymap-publishes-a-missing-library.md)
 - [`verify --spark` ended the leader's run](verify-with-spark-ends-the-leaders-run.md)
+- [`verify` blames an older version for state that nothing reads](verify-blames-an-older-version-for-state-that-nothing-reads.md)
 - [`verify` failed on a store of over 64 scratch disks](verify-fails-on-a-store-of-over-64-scratch-disks.md)
 - [`verify` filled a scratch disk that every run had fitted](verify-fills-a-scratch-disk-that-every-run-fitted.md)
 - [`verify` on a store was overtaken by clean-up](verify-on-a-store-is-overtaken-by-clean-up.md)
