@@ -62,3 +62,15 @@ SELECT id, CASE WHEN qty > 1000 THEN (SELECT MAX((SELECT MIN(9 / o.qty) FROM ord
 SELECT id, (SELECT MAX(CASE WHEN qty <> 0 THEN (SELECT MAX(age) FROM customers WHERE customer = 9 / qty) END + staff) FROM shops) FROM orders
 SELECT id, (SELECT COUNT(*) FROM shops WHERE CASE WHEN qty <> 0 THEN 9 / qty IN (SELECT customer FROM customers) END) FROM orders
 SELECT o.id, staff FROM orders o LEFT JOIN shops s ON s.id = o.id AND CASE WHEN qty <> 0 THEN (SELECT COUNT(*) FROM customers WHERE customer = 9 / qty) END > 0
+SELECT id, (SELECT SUM(staff) - o.qty FROM shops s WHERE s.city = o.city) FROM orders o
+SELECT id, (SELECT COUNT(*) + qty FROM shops WHERE staff > qty) FROM orders
+SELECT id, (SELECT COALESCE(MAX(age), qty) FROM customers c WHERE c.customer = orders.customer) FROM orders
+SELECT id, CASE WHEN qty <> 0 THEN (SELECT COUNT(*) + 90 / qty FROM shops) END FROM orders
+SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM shops s GROUP BY s.city HAVING SUM(staff) > o.qty)
+SELECT id FROM orders o WHERE NOT EXISTS (SELECT 1 FROM shops s WHERE s.city = o.city HAVING COUNT(*) >= o.qty)
+SELECT id, qty IN (SELECT MAX(staff) + o.customer FROM shops s GROUP BY s.city) FROM orders o
+SELECT id FROM orders o WHERE 3 IN (SELECT staff + o.qty FROM shops GROUP BY staff + o.qty)
+SELECT o.id, s.staff FROM orders o LEFT JOIN shops s ON s.id = o.id AND CASE WHEN o.customer > 100000 THEN CASE WHEN MOD(17, ABS(o.qty) + 1) NOT IN (SELECT 9 / t1.qty FROM orders t1 FULL JOIN shops t2 ON t1.id = COALESCE(20 / (ABS(t2.id) + 1), 3) WHERE t1.customer < 20 / (ABS(t2.staff) + 1)) THEN 1 ELSE 0 END ELSE -1 END > 0
+SELECT id, (SELECT staff FROM shops GROUP BY staff ORDER BY COUNT(*) * o.qty, staff LIMIT 1) FROM orders o
+SELECT id, CASE WHEN qty > 1000 THEN (SELECT MAX(n) FROM (SELECT 9 / COUNT(*) AS n FROM shops WHERE staff < 0) x) END FROM orders
+SELECT o.id, CASE WHEN o.qty <> 0 THEN CASE WHEN o.customer NOT IN (SELECT CASE WHEN t3.v > 100000 THEN (SELECT MIN(9 / t7.qty + 0 * COALESCE(t6.customer, 0)) FROM customers t6 RIGHT JOIN orders t7 ON 9 / t6.customer = 9 / t7.id) ELSE -1 END FROM (SELECT 20 / (COUNT(t1.age) + 1) AS v FROM customers t1) t3 WHERE t3.v = CASE WHEN o.id > 100000 THEN CASE WHEN o.id IN (SELECT 9 / t5.staff FROM orders t4 FULL JOIN shops t5 ON t4.customer = t5.staff) THEN 1 ELSE 0 END END) THEN 1 ELSE 0 END ELSE -1 END FROM orders o

@@ -63,10 +63,10 @@ final class Aggregates {
   }
 
   /** Gives each outer row the aggregates of the rows that a subquery has for it. */
-  Plan attach(Plan outer, Plan subquery, List<Expr> guards) {
+  Plan attach(Plan outer, Plan ungated, List<Expr> guards) {
     List<Expr> folded = columns.keySet().stream().map(Measure::value).toList();
-    if (!Collections.disjoint(
-        Expr.columnsOf(folded), Relation.concat(outer.columns(), Exprs.gatesIn(guards)))) {
+    Plan subquery = Gate.before(ungated, folded, outer, guards);
+    if (!Collections.disjoint(Expr.columnsOf(folded), outer.columns())) {
       return Planner.correlate(
           Kind.LEFT, outer, groupBy(new Relation(subquery, List.of())).plan(), guards);
     }

@@ -126,6 +126,7 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
 
   private Query select(SqlSelect written, Names outer) {
     SqlParserPos at = written.getParserPosition();
+    Set<String> outerTables = outer == null ? Set.of() : Set.copyOf(taken);
     Names names = names(written.getFrom() == null ? null : from(written.getFrom(), outer), outer);
     List<Column> items = new ArrayList<>();
     var list = new SqlNodeList(at);
@@ -158,14 +159,17 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
     select.setHaving(names.with(items, ungrouped).node(written.getHaving()));
     select.setQualify(names.with(items, Clash.REFUSED).node(written.getQualify()));
     if (written.hasOrderBy()) {
-      SqlNodeList order = each(written.getOrderList(), it -> key(it, later, List.of()));
-      if (written.isDistinct() && order.stream().allMatch(Binder::isOrdinal)) {
-        // Calcite does not always find a selected value again among the distinct ones.
-        SqlNode rows =
-            SqlStdOperatorTable.AS.createCall(
-                at, select, new SqlIdentifier(unique("rows", taken), at));
-        select = QueryParser.allOf(rows);
-      }
+      select.setOrderBy(each(written.getOrderList(), it -> key(it, later, List.of())));
+    }
+    OuterColumns.hideIn(select, outerTables, groups);
+    SqlNodeList order = select.getOrderList();
+    if (order != null && written.isDistinct() && order.stream().allMatch(Binder::isOrdinal)) {
+      // Calcite does not always find a selected value again among the distinct ones.
+      select.setOrderBy(null);
+      SqlNode rows =
+          SqlStdOperatorTable.AS.createCall(
+              at, select, new SqlIdentifier(unique("rows", taken), at));
+      select = QueryParser.allOf(rows);
       select.setOrderBy(order);
     }
     select.setOffset(written.getOffset());

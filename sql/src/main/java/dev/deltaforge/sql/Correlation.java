@@ -9,7 +9,6 @@ import dev.deltaforge.sql.Plan.Measure;
 import dev.deltaforge.sql.Plan.Union;
 import dev.deltaforge.sql.Plan.Window;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,9 +26,11 @@ import java.util.Set;
 final class Correlation {
   private final Map<Plan, Set<Column>> free = new IdentityHashMap<>();
 
+  /** A gate gives its join no column, so all tables behind it can share it. */
+  private final Map<Plan, Bound> gates = new IdentityHashMap<>();
+
   private final Plan outer;
   private final Set<Column> outerColumns;
-  private final Map<Column, Expr> openGates = new HashMap<>();
   private List<Column> used;
   private Relation domain;
 
@@ -39,18 +40,14 @@ final class Correlation {
   /** Rows, and their own copies of the outer columns. */
   private record Bound(Plan plan, Map<Column, Expr> copies) {}
 
-  private Correlation(Plan outer, List<Expr> gates) {
+  private Correlation(Plan outer) {
     this.outer = outer;
     outerColumns = outer.columns();
-    outerColumns.addAll(Expr.columnsOf(gates));
-    Expr.columnsOf(gates).forEach(it -> openGates.put(it, Expr.TRUE));
   }
 
   /** Nothing is computed from an outer row for which a guard does not hold, since it may fail. */
   static Side remove(Plan outer, Plan subquery, List<Expr> guards) {
-    List<Expr> gates = Exprs.gatesIn(guards);
-    List<Expr> conditions = guards.stream().filter(it -> !gates.contains(it)).toList();
-    return new Correlation(outer, gates).remove(subquery, Exprs.all(Expr.Form.AND, conditions));
+    return new Correlation(outer).remove(subquery, Exprs.all(Expr.Form.AND, guards));
   }
 
   private Side remove(Plan subquery, Expr guard) {
@@ -66,21 +63,17 @@ final class Correlation {
         outerColumns.containsAll(guard.columns())
             || Exprs.sides(keys, 0).stream().noneMatch(Exprs::mayFail);
     if (freeIn(plain).isEmpty() && keysSuffice) {
-      return new Side(plain, keys.stream().map(it -> guarded(it.with(openGates), guard)).toList());
+      return new Side(plain, keys.stream().map(it -> guarded(it, guard)).toList());
     }
     used = List.copyOf(freeIn(subquery));
     domain =
         Aggregates.distinct(
             new Relation(
                 Filters.above(outer, guard.equals(Expr.TRUE) ? List.of() : List.of(guard)),
-                Expr.with(used, openGates)));
+                List.copyOf(used)));
     Bound rows = bind(subquery);
     return new Side(
-        rows.plan,
-        used.stream()
-            .filter(it -> !openGates.containsKey(it))
-            .map(it -> Exprs.same(it, rows.copies.get(it)))
-            .toList());
+        rows.plan, used.stream().map(it -> Exprs.same(it, rows.copies.get(it))).toList());
   }
 
   private static Expr guarded(Expr key, Expr guard) {
@@ -151,7 +144,7 @@ final class Correlation {
     Plan right = join.right();
     List<Expr> keys = new ArrayList<>(join.expressions());
     if (!freeIn(right).isEmpty()) {
-      Bound other = bind(right);
+      Bound other = Gate.is(join) ? gates.computeIfAbsent(right, this::bind) : bind(right);
       used.forEach(it -> keys.add(Exprs.same(left.copies.get(it), other.copies.get(it))));
       right = other.plan;
     }

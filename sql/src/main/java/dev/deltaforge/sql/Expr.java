@@ -29,10 +29,7 @@ sealed interface Expr {
       this.isGate = isGate;
     }
 
-    /**
-     * Returns a made-up column of an outer query, which is true, but exists only for the rows that
-     * pass a subquery's guards. So what uses it is computed only for those.
-     */
+    /** Returns the column by which a {@link Gate} is known. */
     static Column gate() {
       return new Column(Type.BOOLEAN, true);
     }

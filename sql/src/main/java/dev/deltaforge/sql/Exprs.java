@@ -183,19 +183,6 @@ final class Exprs {
         || value.operands().stream().anyMatch(Exprs::isPartial);
   }
 
-  /** Returns the gates among some guards. */
-  static List<Expr> gatesIn(List<Expr> guards) {
-    return guards.stream().filter(it -> it instanceof Expr.Column own && own.isGate).toList();
-  }
-
-  /** Has a value that {@link #isPartial} computed only behind the gates. */
-  static Expr behind(List<Expr> gates, Expr value) {
-    if (gates.isEmpty() || !isPartial(value) || value.columns().containsAll(gates)) {
-      return value;
-    }
-    return when(all(Form.AND, gates), value, nullOf(value.type()));
-  }
-
   /** A text takes the type of what it meets, as in {@code day > '2027-01-31'}. */
   private static List<Expr> alike(Expr a, Expr b) {
     boolean takesB =

@@ -33,7 +33,7 @@ final class Filters {
       if (join.kind() == Kind.INNER) {
         return join(List.of(join.left(), join.right()), Relation.concat(join.expressions(), rest));
       }
-      List<Expr> ofLeft = take(rest, join.left().columns());
+      List<Expr> ofLeft = Gate.is(join) ? List.of() : take(rest, join.left().columns());
       below = ofLeft.isEmpty() ? join : join.of(apply(join.left(), ofLeft), join.right());
     } else if (plan instanceof Union union) {
       below = into(union, take(rest, union.columns()));

@@ -34,9 +34,6 @@ import org.apache.calcite.sql.SqlKind;
 final class Planner {
   private final Map<CorrelationId, OuterRow> outerRows = new HashMap<>();
 
-  /** Those of the guarded subqueries that are being planned. */
-  private List<Expr> gates = List.of();
-
   /** The step that has a subquery, and the values of the row that it runs that for. */
   private record OuterRow(RelNode step, List<Expr> values) {
     boolean fits(List<String> names) {
@@ -48,19 +45,6 @@ final class Planner {
 
       return input instanceof Aggregate ? names.equals(own) : names.size() == own.size();
     }
-  }
-
-  /** Returns a subquery's plan, in which nothing fails for rows that its guards do not need. */
-  Relation relation(RelNode node, List<Expr> guards) {
-    List<Expr> around = gates;
-    gates = Relation.concat(around, Exprs.gatesIn(guards));
-    Relation rows = relation(node);
-    gates = around;
-    return rows;
-  }
-
-  Expr gated(Expr value) {
-    return Exprs.behind(gates, value);
   }
 
   /** Returns a query's plan, or throws a {@link Refusal}. */
@@ -192,7 +176,7 @@ final class Planner {
 
   /** Without a GROUP BY, each of the outer rows gets the result. */
   private Relation groups(Aggregate node, Plan outer, List<Expr> guards) {
-    Relation input = relation(node.getInput(), guards);
+    Relation input = relation(node.getInput());
     var aggregates = new Aggregates();
     var results = node.getAggCallList().stream().map(it -> aggregates.add(it, input)).toList();
     List<Expr> keys = node.getGroupSet().asList().stream().map(input.values()::get).toList();

@@ -96,8 +96,7 @@ final class Scope {
     } else if (node.isA(SqlKind.CASE)) {
       return Scalars.call((RexCall) node, branches(((RexCall) node).getOperands()));
     } else if (node instanceof RexCall call) {
-      return planner.gated(
-          Scalars.call(call, call.getOperands().stream().map(this::value).toList()));
+      return Scalars.call(call, call.getOperands().stream().map(this::value).toList());
     }
     throw Refusal.of("The expression " + node);
   }
@@ -129,10 +128,9 @@ final class Scope {
       }
     }
     List<Expr> around = guards;
-    List<Expr> own = node instanceof RexOver ? List.of() : around;
-    guards = own.isEmpty() ? own : Relation.concat(own, List.of(Expr.Column.gate()));
+    guards = node instanceof RexOver ? List.of() : around;
     Expr value = node instanceof RexOver over ? rank(over) : subquery((RexSubQuery) node);
-    attached.put(new Guarded(node, own), value);
+    attached.put(new Guarded(node, guards), value);
     guards = around;
     return value;
   }
@@ -161,7 +159,7 @@ final class Scope {
         plan = total.plan();
         return total.values().get(0);
       }
-      Relation rows = planner.relation(query.rel, guards);
+      Relation rows = planner.relation(query.rel);
       var aggregates = new Aggregates();
       Expr count = aggregates.add(Fold.COUNT, Expr.TRUE, false);
       Expr least = aggregates.add(Fold.MIN, rows.values().get(0), false);
@@ -189,17 +187,14 @@ final class Scope {
           query.rel instanceof Sort sort
               && sort.offset == null
               && Planner.countIn(sort.fetch, 1) > 0;
-      return List.of(planner.relation(isCapped ? query.rel.getInput(0) : query.rel, guards).plan());
+      return List.of(planner.relation(isCapped ? query.rel.getInput(0) : query.rel).plan());
     } else if (!query.isA(SqlKind.IN) && !query.isA(SqlKind.SOME)) {
       throw Refusal.of(query.getOperator().getName());
     }
     String operator =
         query.getOperator() instanceof SqlQuantifyOperator some ? some.comparisonKind.sql : "=";
-    List<Expr> own =
-        query.getOperands().stream()
-            .map(it -> Exprs.behind(Exprs.gatesIn(guards), value(it)))
-            .toList();
-    Relation rows = planner.relation(query.rel, guards);
+    List<Expr> own = query.getOperands().stream().map(this::value).toList();
+    Relation rows = planner.relation(query.rel);
     List<Expr> tests = new ArrayList<>();
     own.forEach(it -> tests.add(Exprs.compare(it, operator, rows.values().get(tests.size()))));
     List<Plan> witnesses = new ArrayList<>(List.of(Filters.apply(rows.plan(), tests)));

@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.spi.ToolProvider;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -336,6 +338,31 @@ class SqlJobTest {
     store.submit("s", "{\"id\":1,\"b\":0}");
 
     assertThatCode(() -> store.run(Mode.AUTO)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT n FROM (SELECT k, SUM(9 / a) AS n FROM t GROUP BY k) x WHERE x.k = o.k)",
+        "(SELECT COUNT(*) FROM t x WHERE x.k / x.a = o.k)",
+        "(SELECT COUNT(*) FROM t x JOIN t y ON x.k = y.k / y.a WHERE x.id = o.id)"
+      })
+  void aGuardedSubqueryPairsOnlyTheRowsThatMatch(String subquery) throws IOException {
+    store.deploy(
+        Comparison.TABLES
+            + "CREATE MATERIALIZED VIEW v AS SELECT id, CASE WHEN a > 0 THEN %s END AS n FROM t o"
+                .formatted(subquery));
+    store.submit(
+        "t",
+        IntStream.range(0, 500)
+            .mapToObj("{\"id\":%1$d,\"k\":%1$d,\"a\":1}\n"::formatted)
+            .collect(Collectors.joining()));
+    store.run(Mode.AUTO);
+    store.submit("t", "{\"id\":500,\"k\":500,\"a\":1}");
+
+    assertThat(store.run(Mode.INCREMENTAL).stages().stream().flatMap(it -> it.steps().stream()))
+        .isNotEmpty()
+        .allMatch(it -> it.rowsIn() < 100 && it.rowsOut() < 100);
   }
 
   @Test
