@@ -34,6 +34,11 @@ final class TiedFiles {
 
   private final long[] fingerprints;
 
+  /** The same for the latest of the other files, which counts once that has no further line. */
+  private final int[] laterFiles;
+
+  private final long[] laterFingerprints;
+
   TiedFiles(Storage storage, Shape.Struct key, List<String> names, List<ParsedFile> files) {
     this.storage = storage;
     this.key = key;
@@ -44,11 +49,14 @@ final class TiedFiles {
             files.stream().flatMap(it -> it.parts().stream()).mapToLong(Part::lines).sum());
     firstFiles = new int[slots.size()];
     fingerprints = new long[slots.size()];
+    laterFiles = new int[slots.size()];
+    laterFingerprints = new long[slots.size()];
   }
 
   void check() {
     while (slots.nextShare()) {
       Arrays.fill(firstFiles, NO_FILE);
+      Arrays.fill(laterFiles, NO_FILE);
       for (int file = 0; file < files.size(); file++) {
         for (Part part : files.get(file).parts()) {
           try (var reader = new SegmentReader(storage)) {
@@ -57,6 +65,9 @@ final class TiedFiles {
             }
           }
         }
+      }
+      for (int slot = 0; slot < slots.size(); slot++) {
+        compare(slot);
       }
     }
   }
@@ -74,7 +85,17 @@ final class TiedFiles {
     if (firstFiles[slot] == NO_FILE || firstFiles[slot] == file) {
       firstFiles[slot] = file;
       fingerprints[slot] = fingerprint;
-    } else if (fingerprints[slot] != fingerprint) {
+      return;
+    } else if (laterFiles[slot] != file) {
+      compare(slot);
+    }
+    laterFiles[slot] = file;
+    laterFingerprints[slot] = fingerprint;
+  }
+
+  private void compare(int slot) {
+    int file = laterFiles[slot];
+    if (file != NO_FILE && fingerprints[slot] != laterFingerprints[slot]) {
       throw new DeltaForgeException(
           ErrorCode.BAD_INPUT,
           """

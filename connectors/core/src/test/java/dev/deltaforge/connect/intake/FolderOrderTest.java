@@ -140,6 +140,18 @@ class FolderOrderTest extends FolderCase {
   }
 
   @Test
+  void onlyTheLastLineOfAKeyInEachTiedFileCounts() throws IOException {
+    write("0.jsonl", "a=1 a=2 b=1", 1);
+    write("1.jsonl", "a=1 a=2 c=1", 1);
+    assertThat(synced()).isEqualTo("a=2 b=1 c=1");
+
+    write("2.jsonl", "a=3", 2);
+    write("3.jsonl", "a=3 a=4", 2);
+    write("4.jsonl", "a=3 d=1", 2);
+    assertThat(refusal()).contains("2.jsonl and ", "3.jsonl have different records");
+  }
+
+  @Test
   void theOperatorCanSayThatNamesOrderTheFilesOfOneSecond() throws IOException {
     write("1.jsonl", "a=1", 1);
     write("2.jsonl", "a=2", 1);
