@@ -8,7 +8,7 @@
 
 **Fix.** The salvage copies the old store's position and marks, for every source that is no table's. If some of what the source took is lost, in a pending batch or among the records, the source is paused before that, as by a rollback. A step then replays it. If another writer has changed the input since, a replay could undo that, so the source waits for the operator, and the step names the first such batch. A lost replay or reload asks for a reload.
 
-Versions from before the source's next batch still record the backup's point. A replay after a rollback to one of them asks for `--confirm overwrite`, as any replay beside another writer does.
+Versions from before the source's next batch still recorded the backup's point, which was [a bug](a-rollback-after-a-salvage-returned-to-the-backups-position.md).
 
 | option | why not |
 | --- | --- |

@@ -62,6 +62,40 @@ class SalvageStepsTest extends SourceCase {
   }
 
   @Test
+  void norDoesItsReplayAfterARollback() throws IOException {
+    correctAFile();
+    salvage(task -> {});
+    undoAWrongFile();
+    write("wrong.jsonl", "c=1");
+
+    assertThat(synced(restored, "--replay", "--corrected=wrong.jsonl", OVERWRITE))
+        .isEqualTo("a=1 b=5 c=1");
+  }
+
+  @Test
+  void aSkipAfterASalvageLeavesOutOnlyWhatTheRollbackUndid() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    take("2.jsonl", "a=2");
+    salvage(task -> {});
+    undoAWrongFile();
+
+    assertThat(synced(restored, "--skip")).isEqualTo("a=2");
+    assertThat(synced(restored, "--reload", OVERWRITE)).isEqualTo("a=2");
+  }
+
+  @Test
+  void aReplayFromBeforeASalvageTakesAllSinceTheBackup() throws IOException {
+    correctAFile();
+    salvage(task -> {});
+    json("run", restored);
+    json("rollback", restored, "--to", 1, "--confirm");
+    json("rollback", restored, "--to", json("run", restored).get("version").asLong());
+
+    assertThat(synced(restored, "--replay")).isEqualTo("a=1 b=1");
+  }
+
+  @Test
   void norDoesOneThatWasAddedAfterTheBackup() throws IOException {
     json("source", "remove", store, "in");
     json("backup", store, backup);
@@ -97,6 +131,20 @@ class SalvageStepsTest extends SourceCase {
     salvageWithoutUploads(task -> {});
 
     assertThat(synced(restored)).isEqualTo("a=1 b=2");
+  }
+
+  @Test
+  void withoutTheStepsItStopsAndCanStillBringThemBack() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    take("2.jsonl", "b=2");
+    Folders.damage(store.resolve("input"));
+    Path out = folder.resolve("out");
+
+    json("restore", backup, restored, "--catch-up-from", store, "--take-over", "--salvage", out);
+
+    sync(restored).failed(2, "a salvage", "--replay");
+    assertThat(synced(restored, "--replay")).isEqualTo("a=1 b=2");
   }
 
   @Test
@@ -230,6 +278,13 @@ class SalvageStepsTest extends SourceCase {
     take("2.jsonl", "b=1");
     json("submit", store, file("b=5"), "--id=correction");
     json("run", store);
+  }
+
+  private void undoAWrongFile() throws IOException {
+    long version = json("run", restored).get("version").asLong();
+    arrive("wrong.jsonl", "a=666");
+    synced(restored);
+    json("rollback", restored, "--to", version);
   }
 
   private void publish(Path target, String items) throws IOException {

@@ -291,7 +291,7 @@ public final class NextVersion implements AutoCloseable {
         .ifPresent(sample -> saved.set(SampleReport.FIELD, Json.WIRE.tree(sample)));
     NoiseReport.addTo(saved, run, base, batches, result);
     LastBatchTimes.addTo(saved, base, batches, job.graph());
-    SourcePoint.addTo(saved, base, batches);
+    SourcePoint.addTo(saved, SourcePoint.after(base, batches, run.store().sources().known()));
     SourceMove.addFilesTo(saved, batches);
     Version version =
         new Version(

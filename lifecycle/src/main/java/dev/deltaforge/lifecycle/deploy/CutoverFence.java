@@ -39,7 +39,7 @@ final class CutoverFence {
     ObjectNode report =
         (ObjectNode) WIRE.tree(RunReport.none(number, head.inputVersion(), head.report()));
     report.put("reason", reason);
-    SourcePoint.addTo(report, head, List.of());
+    SourcePoint.addTo(report, SourcePoint.savedIn(head));
     var same =
         new Version(
             number,

@@ -138,7 +138,8 @@ record OvertakenSources(
   /** Returns how much of a source the restored store's own batches reflect. */
   private SourcePoint reflected(String name) {
     var head = restored.head();
-    return SourcePoint.after(head, restored.batches(head.inputVersion(), restored.accepted()))
+    return SourcePoint.after(
+            head, restored.batches(head.inputVersion(), restored.accepted()), Map.of())
         .getOrDefault(name, SourcePoint.START);
   }
 
@@ -164,7 +165,9 @@ record OvertakenSources(
 
   private void move(String name, SourcePosition to) {
     SourcePosition from = restored.sources().of(name).orElse(null);
-    if (!restored.sources().note(new SourceMove(name, from, to, List.of(), null))) {
+    var salvaged =
+        to.lost() == null ? new SourcePosition.Salvaged(restored.accepted(), to.recorded()) : null;
+    if (!restored.sources().note(new SourceMove(name, from, to.with(salvaged), List.of(), null))) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
           "The source '%s' has moved during the salvage. Stop all that uses %s, and repeat the command."

@@ -26,6 +26,11 @@ public final class SourcePositions {
     return Optional.ofNullable(batches.peek().positions().get(source));
   }
 
+  /** Returns the positions that this process has seen, which costs no request. */
+  public Map<String, SourcePosition> known() {
+    return batches.known().positions();
+  }
+
   /** Returns the fence that a batch must name. Read it before the last checks of that batch. */
   public long fenceOf(String source) {
     return batches.head().fenceOf(source);

@@ -663,7 +663,7 @@ final class StoreIntake implements Intake, AutoCloseable {
     SourcePosition to =
         at == null
             ? next(freshId(), now(), position, newMarks, lost)
-            : next(at.batch(), at.at(), position, newMarks, lost);
+            : next(at.batch(), at.at(), position, newMarks, lost).with(at.salvaged());
     if (!store.sources().note(new SourceMove(spec.name(), at, to, List.of(), fence))) {
       store.succession().requireCurrent();
       throw new DeltaForgeException(ErrorCode.LOST_RACE, "Another process has moved the source.");

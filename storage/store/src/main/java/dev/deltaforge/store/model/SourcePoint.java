@@ -54,10 +54,23 @@ public record SourcePoint(
     return points;
   }
 
-  /** Returns the points of the version that adds these batches to {@code base}. */
-  public static Map<String, SourcePoint> after(Version base, List<Batch> batches) {
+  /**
+   * Returns the points of the version that adds these batches to {@code base}.
+   *
+   * @param positions the sources', from no earlier than the batches
+   */
+  public static Map<String, SourcePoint> after(
+      Version base, List<Batch> batches, Map<String, SourcePosition> positions) {
     Map<String, SourcePoint> points = savedIn(base);
+    long before = base.inputVersion();
     for (Batch batch : batches) {
+      for (var it : positions.entrySet()) {
+        SourcePosition.Salvaged salvaged = it.getValue().salvaged();
+        if (salvaged != null && salvaged.after() == before) {
+          points.put(it.getKey(), salvaged.point());
+        }
+      }
+      before++;
       if (batch.operation() instanceof Operation.Rollback rollback) {
         Map<String, SourcePoint> undone = points;
         points = new TreeMap<>(rollback.sources());
@@ -65,28 +78,24 @@ public record SourcePoint(
           points.put(it.getKey(), points.getOrDefault(it.getKey(), START).undoing(it.getValue()));
         }
       } else if (batch.source() != null) {
-        SourcePosition to = batch.source().to();
         for (String other : batch.source().replaces()) {
           points.computeIfPresent(other, (name, it) -> START.undoing(it));
         }
-        points.put(
-            batch.source().name(),
-            to.paused() == null ? to.point() : to.paused().undoing(to.point()));
+        points.put(batch.source().name(), batch.source().to().recorded());
       }
     }
     return points;
   }
 
-  /** Records those points in that version's report. */
-  public static void addTo(ObjectNode report, Version base, List<Batch> batches) {
-    Map<String, SourcePoint> points = after(base, batches);
+  /** Records points in a version's report. */
+  public static void addTo(ObjectNode report, Map<String, SourcePoint> points) {
     if (!points.isEmpty()) {
       // A saved report is parsed text, whose small numbers are not equal to longs.
       report.set(FIELD, Json.WIRE.read(Json.WIRE.write(points), JsonNode.class));
     }
   }
 
-  private SourcePoint undoing(SourcePoint later) {
+  SourcePoint undoing(SourcePoint later) {
     long last = later.pausedAfter.stream().reduce(later.step, Math::max);
     return equals(UNKNOWN) || last <= step || pausedAfter.contains(last)
         ? this
