@@ -28,6 +28,10 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 Suspected losses and wrong answers come first.
 
+- Seen: if a salvage has a source's later batch but not an earlier one, and the later file is deleted, the replay stops. `--confirm missing` then leaves the earlier values, though the salvage has the later ones.
+- Read: a salvage's replay step fails if the source was removed after its lost batch.
+- Read: `include.unknown.datatypes=true` adds columns to a table's events. A declared column after one then stops a Debezium source as if it had been added again.
+- Read: a tie of files stops a source even if a later file of that batch replaces the key. A PostgreSQL table that gets a comment before its first step under this release still stops the sink.
 - Read: an outside commit just after the decision of an Iceberg sink's step costs that table its tag.
 - Read: an approved hold with a poison record waits behind a later hold. After ten deployments, a dropped input cannot be exported.
 - Read: refusals and pending bytes have no budget, and the list of an old table's segments grows with the kept versions.

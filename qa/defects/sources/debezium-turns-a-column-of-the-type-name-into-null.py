@@ -32,6 +32,7 @@ df("init", "lax_name", *job, "--partitions", "2")
 url = f"kafka://127.0.0.1:9092/{database.topic('lax_name')}"
 added = attempt("source", "add", "lax_name", "src", "--from", url, *database.options("lax_name"))
 print(*database.events("lax_name"), sep="\n")
-difference = "" if "include.unknown.datatypes" in added.stderr else database.difference("lax_name")
+is_refused = added.returncode == 2 and "include.unknown.datatypes" in added.stderr
+difference = "" if is_refused else database.difference("lax_name")
 difference = difference or database.difference("shop_grid")
 verdict(difference, difference or "the source has stopped, or has the value")

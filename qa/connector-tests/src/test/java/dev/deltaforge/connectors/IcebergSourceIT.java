@@ -129,7 +129,7 @@ class IcebergSourceIT extends LakeSourceContract {
     } while (Files.size(file) != size);
     sql(isImported ? addFiles : "INSERT INTO $t VALUES (0, 'b')");
 
-    assertStops("another file at");
+    assertStops(isImported ? "has another file at" : "has had another file at");
 
     assertThat(synced(Resume.RELOAD)).isEqualTo(sql("SELECT * FROM $t")).hasSize(1);
   }
