@@ -57,9 +57,12 @@ public final class OpenDrafts {
     ofOthers().stream().skip(1).forEach(this::abandon);
   }
 
-  /** Abandons the {@link FutureDraft}s of other processes that aim beyond this version. */
+  /**
+   * Abandons the {@link FutureDraft}s that aim beyond this version. Those of this process go too,
+   * since it may have left one when it last stopped leading.
+   */
   public void abandonBeyond(long version) {
-    ofOthers().stream().filter(it -> Folders.numberIn(it.name) > version).forEach(this::abandon);
+    find(name -> Folders.numberIn(name) > version).forEach(this::abandon);
   }
 
   /** Abandons the drafts that have got no new file since then, and returns how many paths went. */
@@ -123,11 +126,15 @@ public final class OpenDrafts {
     return Folders.STATE + "/" + name;
   }
 
-  /** Returns them latest first. A branch is spared for as long as it has a lease. */
   private List<Found> ofOthers() {
+    return find(name -> !own.contains(name));
+  }
+
+  /** Returns them latest first. A branch is spared for as long as it has a lease. */
+  private List<Found> find(Predicate<String> wanted) {
     List<String> names = new ArrayList<>(storage.list(Folders.INPUT));
     long head = logs.versions().peek();
-    names.removeIf(name -> Folders.numberIn(name) <= head || own.contains(name));
+    names.removeIf(name -> Folders.numberIn(name) <= head || !wanted.test(name));
     List<Found> found = new ArrayList<>();
     for (String name : names) {
       if (has(name, OPEN)

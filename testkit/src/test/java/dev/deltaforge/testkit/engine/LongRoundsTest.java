@@ -118,10 +118,19 @@ class LongRoundsTest {
 
   @Test
   void anErasingRunDeletesWhatAKilledServerWroteForALaterVersion() throws Exception {
+    assertErasedBy(Store.open(new LocalStorage(folder)));
+  }
+
+  @Test
+  void anErasingRunDeletesWhatItsOwnServerWroteInAnEarlierTerm() throws Exception {
+    assertErasedBy(store);
+  }
+
+  private void assertErasedBy(Store ofNextEngine) throws InterruptedException {
     long aim = startRound();
     endRound();
 
-    try (JobDriver next = driverOf(Store.open(new LocalStorage(folder)))) {
+    try (JobDriver next = driverOf(ofNextEngine)) {
       next.run(Mode.FULL);
     }
 
