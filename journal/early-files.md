@@ -58,6 +58,15 @@ The healthy totals overlap, and their commits differ by 0.1 s even where nothing
 That trace showed the seal as 10 of the commit's 18 R, so the rule for the mark came afterwards. On the same machines with a new store, commit and notice then took 0.12 s (0.09 to 0.19), against 0.18 (0.13 to 0.27). That build had others' changes too, and was not alternated.
 In it a worker and its DataNode were killed during a tick. The run took 2.1 s in place of 1.4, because the partner ran both shards. The last stage's slowest files took 0.16 s, and `verify` agreed.
 
+On one machine of 32 quiet cores, a build with all this switched off took turns with the same build, three times each. A tick uploaded 40,000 pages, of which 2% had changed, and all digests agreed. We did not compare on S3.
+
+| the median tick, from its last acknowledgement until seen | off | on |
+| --- | --- | --- |
+| a cluster of 6 workers on HDFS | 0.50 (0.47 to 0.53) | 0.38 (0.37 to 0.41) |
+| its map stage | 0.123 (0.121 to 0.126) | 0.068 (0.068 to 0.070) |
+| one server on a local disk | 0.180 (0.177 to 0.191) | 0.176 (0.159 to 0.178) |
+| core-seconds of both, with their starts and builds | 610 (605 to 643) | 615 (611 to 643) |
+
 ## Options that lost
 
 None of these was built.
@@ -70,7 +79,7 @@ None of these was built.
 | Keep the locations of files from run to run | The check of a base exists to notice that the store has lost it, and a file that was moved away keeps its blocks |
 | Check the bases at the task's end, and retry on damage | With 1% of failures, nearly every stage ends with a retry, which would have had to check in turn |
 | Seal the draft as the last stage begins | A sealed draft cannot be given up, and a run may still start again as a full one |
-| `dfs.namenode.file.close.num-committed-allowed` | No `complete` was repeated in the first six ticks, whose calls we counted. The audit log was off already, and the edit log asynchronous |
+| `dfs.namenode.file.close.num-committed-allowed` | No `complete` was repeated in the first ticks, whose calls we counted. The audit log was off already, and the edit log asynchronous |
 
 ## What it costs
 
