@@ -52,4 +52,4 @@ An expired version's entry stays until its epoch of 32 ends. It quotes hot keys,
 | Jump to the next epoch | A jump skips numbers, and not slots |
 | **Fill the epoch with versions that change nothing** | Chosen (`QuotedKeys`). Ordinary runs pay nothing |
 
-Such versions would push others out of those that are kept, and a full run is also a repair. So they come only if the run's base is the only kept version, as it is in the erasing steps, and if the epoch quotes a key that is gone. If older entries have expired but more is kept, the run says `NOT erased`.
+Such versions would push others out of those that are kept, and a full run is also a repair. So they come only if the run's base is the only kept version, as it is in the erasing steps, and if the epoch quotes a key that is gone. If any version has expired but more is kept, the run says `NOT erased`.

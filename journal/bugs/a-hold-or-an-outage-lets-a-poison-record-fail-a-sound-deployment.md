@@ -8,4 +8,4 @@
 
 **Fix.** That failure is reported, and the deployment waits. It still fails if the old job may not quarantine the record. See [verdicts](../verdicts.md).
 
-**Test.** `QuarantineBesideABuildTest.anOutageOfTheOldJobsRunLeavesTheDeploymentWaiting`.
+**Test.** `QuarantineBesideABuildTest.anOutageOfTheOldJobsRunFailsNoDeployment`.

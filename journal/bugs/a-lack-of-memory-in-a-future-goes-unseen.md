@@ -13,4 +13,4 @@ A soft reference would have shown every full heap without any hook. But the JVM 
 
 **Test.** `CaughtLackOfMemoryTest`, `SpoiledCostlyMapTest.aFallbackForALackOfMemoryIsNotSaved`, `WorkerWorkflowTest.soDoesOneThatAFutureReportsOnAnotherThread`, and `qa/defects/memory/a-lack-of-memory-in-a-future-quarantines-a-sound-record.py`.
 
-**Cost.** A costly call that always runs out of memory now fails its run. Code that only asks a future whether it has failed is still unseen.
+**Cost.** A costly call that always runs out of memory now fails its run. A future that nobody reads [needed more](a-future-that-nobody-reads-hides-a-lack-of-memory.md).

@@ -40,6 +40,7 @@ class BadLuckTest {
     assertThat(report.get("reason").asText()).contains("job changed", "tally.jar");
     assertThat(book.published()).isEqualTo(Map.of("new-red", 1L, "new-fox", 1L));
     assertThat(run("changes", book.store, "words", "--from", 1, "--to", 3).lines()).hasSize(5);
+    assertThat(run("changes", book.store, "words", "--from", 2, "--to", 3).lines()).hasSize(4);
     assertThat(book.publish(book.batch("c", "x")).get("mode").asText()).isEqualTo("incremental");
   }
 

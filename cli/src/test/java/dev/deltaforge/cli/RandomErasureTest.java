@@ -153,6 +153,29 @@ class RandomErasureTest {
     assertThat(json("status", store).get("version").asLong()).isEqualTo(before + 1);
   }
 
+  @Test
+  void aKeptEntryThatNamesAHotKeyIsReportedThoughItBeginsItsEpoch() throws IOException {
+    while (json("status", store).get("version").asLong() < 30) {
+      publish("filler", "plain", "text " + ++names);
+    }
+    deleteGroupOf(10_000);
+    json("clean", store, "--keep=2", "--keep-for=0");
+
+    assertThat(reasonOfFullRun()).contains(NOT_ERASED, "the version log");
+    assertErased();
+  }
+
+  @Test
+  void aFullRunThatSwitchesJobsTakesASecondRound() throws IOException {
+    plant(Route.QUARANTINED_WITH_A_REASON);
+    clean();
+    rereads++;
+    deploy(liveLabel, "--reread=pages").succeeded();
+
+    assertThat(reasonOfFullRun()).contains(NOT_ERASED, "a new job");
+    assertErased();
+  }
+
   private void eraseGroupOf(int records) throws IOException {
     deleteGroupOf(records);
     assertErased();

@@ -41,14 +41,10 @@ public record QuotedKeys(Store store) {
     long oldest = store.kept().oldest();
     List<VersionLog.Inline> entries =
         store.remnants().entriesBeside(store.numberAfter(base.number()));
-    boolean hasExpired = entries.stream().anyMatch(it -> isExpired(it.version(), oldest));
-    return oldest < base.number() && hasExpired && quoteOthersThan(entries, report, state)
+    // An entry that is still kept outlasts the last step's clean-up just as an expired one does.
+    return 1 < oldest && oldest < base.number() && quoteOthersThan(entries, report, state)
         ? Optional.of("the version log quotes keys, since more than one version is kept")
         : Optional.empty();
-  }
-
-  private static boolean isExpired(Version version, long oldest) {
-    return version.number() > 0 && version.number() < oldest;
   }
 
   /** Completes the erasure by the full run that has published this version. */

@@ -58,6 +58,22 @@ public final class JobHooks {
     }
   }
 
+  /** Is called with what leaves a method that may be a future's work. */
+  public static void escapes(Throwable thrown) {
+    if (Heap.isOutOfMemory(thrown) && mayGoUnseen()) {
+      noteOutOfMemory();
+    }
+  }
+
+  /** What is thrown on a thread of ours reaches its task. */
+  private static boolean mayGoUnseen() {
+    try {
+      return JobFrames.runsOnlyTheJob(Thread.currentThread());
+    } catch (OutOfMemoryError stillFull) {
+      return true;
+    }
+  }
+
   /** The thread may be one of the job's own, or make a costly call, and so be no task's. */
   private static void noteOutOfMemory() {
     TaskMonitor.current().noteOutOfMemory();

@@ -76,6 +76,10 @@ final class ShadowBuild implements AutoCloseable {
             runner,
             pending.stream().map(AutoQuarantine::seenByOthers).toList(),
             ModeChoice.before(reached, pending, job, mode));
+    if (mode == Mode.FULL) {
+      // Its own lease and deployment stand in the way of what lies outside the versions' files.
+      outcome = outcome.notErased(List.of("this run has switched to a new job"));
+    }
   }
 
   Version reached() {

@@ -16,13 +16,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A map parses in a future, and throws an exception of its own if that runs out of memory. */
+/** A map parses in a future, which runs out of memory. */
 class CaughtLackOfMemoryTest {
-  /** The heap is full for so many tries at a key that names a folder. */
+  /** The heap is full for so many tries at a key that names a folder, and the map then throws. */
   private static final String SOURCE =
       """
       public class Mine implements Job {
@@ -46,24 +49,86 @@ class CaughtLackOfMemoryTest {
         }
       }""";
 
+  /** The first try fails, on a thread of the job's whose future nobody reads. */
+  private static final String UNREAD =
+      """
+      public class Mine implements Job {
+        record Note(String id) {}
+        static Note read(Note note) {
+          var parser = new Parser(note.id());
+          var done = new java.util.concurrent.CountDownLatch(1);
+          var pool = java.util.concurrent.Executors.newSingleThreadExecutor();
+          try {
+            %s
+          } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+          } finally {
+            pool.shutdown();
+          }
+          if (parser.isParsed) Outside.mkdir(note.id() + "parsed");
+          return note;
+        }
+        static class Parser {
+          final String id;
+          volatile boolean isParsed;
+          Parser(String id) { this.id = id; }
+          Object parse() {
+            if (Outside.mkdir(id)) throw new OutOfMemoryError("Java heap space");
+            return isParsed = true;
+          }
+        }
+        public void define(Pipeline job) {
+          job.output("out", job.input(Input.of("notes", Note.class, "id")).map(Note.class, Mine::read), "id");
+        }
+      }""";
+
   @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pool.invokeAll(List.of(() -> parser.parse()));",
+        // The pause lets the task finish before the error leaves the lambda.
+        "pool.submit(() -> { try { parser.parse(); } finally { done.countDown(); Thread.sleep(500); } return 0; }); done.await();"
+      })
+  void aFutureThatNobodyReadsHidesNone(String handOver) throws IOException {
+    checkIsParsed(handOver);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no method on that thread is known as a future's work",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatIsGivenAnotherClassesMethod() throws IOException {
+    checkIsParsed("pool.invokeAll(List.of(parser::parse));");
+  }
+
+  private void checkIsParsed(String handOver) throws IOException {
+    Path key = folder.resolve("try");
+
+    run(UNREAD.formatted(handOver), "{\"id\":\"%s\"}".formatted(key));
+
+    assertThat(Path.of(key + "parsed")).exists();
+  }
 
   @ParameterizedTest
   @CsvSource({"2,0", "100,1"})
   void itsRecordIsBlamedOnlyIfItRunsOutAlone(int tries, int quarantined) throws IOException {
-    Path jar = JobJars.build(folder, folder.resolve("a.jar"), SOURCE.formatted(tries));
+    String lines = "{\"id\":\"a\"}\n{\"id\":\"%s\"}".formatted(folder.resolve("try"));
+
+    assertThat(run(SOURCE.formatted(tries), lines).quarantinedRecords()).isEqualTo(quarantined);
+  }
+
+  private RunReport run(String source, String lines) throws IOException {
+    Path jar = JobJars.build(folder, folder.resolve("a.jar"), source);
     try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
         ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
       JobCode job = Jobs.deploy(store, "Mine", List.of(jar));
       try (Ingest ingest = Jobs.ingest(store, 1)) {
-        String lines = "{\"id\":\"a\"}\n{\"id\":\"%s\"}".formatted(folder.resolve("try"));
         ingest.submit(
             Submission.fresh(), List.of(Files.writeString(folder.resolve("a.jsonl"), lines)));
       }
-
-      RunReport report = Lifecycle.engine(store, runner, new PoisonPolicy(1)).run(job, Mode.AUTO);
-
-      assertThat(report.quarantinedRecords()).isEqualTo(quarantined);
+      return Lifecycle.engine(store, runner, new PoisonPolicy(1)).run(job, Mode.AUTO);
     }
   }
 }

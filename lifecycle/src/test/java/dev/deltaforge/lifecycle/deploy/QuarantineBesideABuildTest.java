@@ -108,8 +108,10 @@ class QuarantineBesideABuildTest {
     }
   }
 
-  @Test
-  void anOutageOfTheOldJobsRunLeavesTheDeploymentWaiting() throws IOException {
+  /** Without a version the build takes the pending batches, and with one the old job goes first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOutageOfTheOldJobsRunFailsNoDeployment(boolean hasVersion) throws IOException {
     List<Path> jars = List.of(JobJars.build(folder, folder.resolve("a.jar"), SOURCE));
     try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
         ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
@@ -117,28 +119,30 @@ class QuarantineBesideABuildTest {
       var command = new DeploymentRunner(store, engine, runner, runner, store::hasLivingBranch);
       Jobs.deploy(store, "Mine", jars, Map.of("inputs", "old"));
       submit(store, "old", "a");
+      if (hasVersion) {
+        command.runOnce(Mode.AUTO, Progress.IGNORED);
+      }
       JobCode next = Jobs.deploy(store, "Mine", jars, Map.of("inputs", "old new"));
       submit(store, "old", Files.createDirectories(folder.resolve("poison/go")).getParent());
       var outage = new DeltaForgeException(ErrorCode.UNAVAILABLE, "The cluster is away.");
+      Runnable fails =
+          () -> {
+            throw outage;
+          };
       Engine away =
-          Lifecycle.engine(
-              store,
-              new Interrupted(
-                  runner,
-                  () -> {
-                    throw outage;
-                  }),
-              new PoisonPolicy(1));
+          Lifecycle.engine(store, new Interrupted(runner, fails, fails), new PoisonPolicy(1));
 
       Throwable failure =
           catchThrowable(
               () ->
                   new DeploymentRunner(store, away, runner, runner, store::hasLivingBranch)
                       .runOnce(Mode.AUTO, Progress.IGNORED));
-      command.runOnce(Mode.AUTO, Progress.IGNORED);
+      RunReport later = command.runOnce(Mode.AUTO, Progress.IGNORED);
 
       assertThat(store.head().job()).isEqualTo(next.identity());
-      assertThat(failure).hasMessage(outage.getMessage());
+      assertThat(failure).hasMessageContaining(outage.getMessage());
+      assertThat(later.records()).isEqualTo(1);
+      assertThat(later.quarantinedRecords()).isEqualTo(1);
     }
   }
 
