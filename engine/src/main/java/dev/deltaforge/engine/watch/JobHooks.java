@@ -76,6 +76,7 @@ public final class JobHooks {
 
   /** The thread may be one of the job's own, or make a costly call, and so be no task's. */
   private static void noteOutOfMemory() {
+    StrayWork.expect();
     TaskMonitor.current().noteOutOfMemory();
     JvmHooks.callersLoader().ifPresent(job -> ((JobClasses) job).taint());
   }

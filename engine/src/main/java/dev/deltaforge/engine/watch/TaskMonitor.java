@@ -86,6 +86,7 @@ public final class TaskMonitor implements AutoCloseable {
   private final long shortagesBefore = SHORTAGES.get();
   private boolean causedTaint;
   private boolean wasInterrupted;
+  private int interrupts;
   private boolean closed;
   private volatile Future<?> watchdog;
   private Records records;
@@ -552,8 +553,14 @@ public final class TaskMonitor implements AutoCloseable {
     }
     taint();
     wasInterrupted = true;
+    interrupts++;
     task.interrupt();
     return true;
+  }
+
+  /** Returns how often the watchdog has interrupted the task. */
+  public synchronized int interrupts() {
+    return interrupts;
   }
 
   /** Says that the job's code was cut short, and may have left its static fields half updated. */

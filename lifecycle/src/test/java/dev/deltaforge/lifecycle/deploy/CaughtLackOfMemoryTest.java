@@ -96,11 +96,61 @@ class CaughtLackOfMemoryTest {
   }
 
   @Test
+  void aTaskIsNotAloneWhileAnEarlierOnesThreadHoldsTheHeap() throws IOException {
+    checkIsParsed(
+        """
+        var started = new java.util.concurrent.Semaphore(0);
+        boolean isFirst = !Outside.exists(note.id());
+        if (isFirst) {
+          new Thread(() -> {
+            started.release();
+            for (int i = 0; i < 10; i++) java.util.concurrent.locks.LockSupport.parkNanos(100_000_000);
+            Outside.mkdir(note.id() + "free");
+          }).start();
+          started.acquire();
+        }
+        try {
+          pool.submit(() -> {
+            if (!isFirst && !Outside.exists(note.id() + "free")) throw new OutOfMemoryError("Java heap space");
+            return parser.parse();
+          }).get();
+        } catch (java.util.concurrent.ExecutionException e) {
+          return note;
+        }""");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "no method on that thread is known as a future's work",
       withExceptions = AssertionError.class)
   void norDoesOneThatIsGivenAnotherClassesMethod() throws IOException {
     checkIsParsed("pool.invokeAll(List.of(parser::parse));");
+  }
+
+  /** Any failure taints the classes, as a lack of memory does. */
+  @Test
+  void aRecordThatWaitsInTaintedClassesIsNotBlamedForItsInterrupt() throws IOException {
+    String source =
+        """
+        public class Mine implements Job {
+          record Note(String id) {}
+          static Note read(Note note) {
+            if (note.id().equals("a")) throw new IllegalArgumentException("poison");
+            try {
+              Thread.sleep(note.id().equals("b") ? 2000 : 0);
+            } catch (InterruptedException e) {
+              throw new IllegalStateException(e);
+            }
+            return note;
+          }
+          public void define(Pipeline job) {
+            job.output("out", job.input(Input.of("notes", Note.class, "id")).map(Note.class, Mine::read), "id");
+          }
+        }""";
+
+    RunReport report = run(source, "abcde".replaceAll(".", "{\"id\":\"$0\"}\n"));
+
+    assertThat(report.quarantinedRecords()).isOne();
   }
 
   private void checkIsParsed(String handOver) throws IOException {
@@ -128,7 +178,7 @@ class CaughtLackOfMemoryTest {
         ingest.submit(
             Submission.fresh(), List.of(Files.writeString(folder.resolve("a.jsonl"), lines)));
       }
-      return Lifecycle.engine(store, runner, new PoisonPolicy(1)).run(job, Mode.AUTO);
+      return Lifecycle.engine(store, runner, new PoisonPolicy(2)).run(job, Mode.AUTO);
     }
   }
 }

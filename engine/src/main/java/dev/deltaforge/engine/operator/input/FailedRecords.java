@@ -173,13 +173,16 @@ final class FailedRecords implements TaskMonitor.Records {
 
   private Verdict verdictOn(Runnable maps) {
     long shortages = TaskMonitor.shortages();
+    int interrupts = monitor.interrupts();
     monitor.enterRecord();
     try {
       maps.run();
       monitor.leaveRecord();
       return Verdict.PASSES;
     } catch (Throwable e) {
-      boolean wasStopped = monitor.abandonRecord() || Heap.ranOut(e);
+      // A tainted task that waits is interrupted, whichever classes it waits in.
+      boolean wasStopped =
+          monitor.abandonRecord() || Heap.ranOut(e) || monitor.interrupts() > interrupts;
       // A lack of memory that the copy has caught discards it. Alone, that is this record's doing.
       boolean ranOutAlone = monitor.isIsolated() && TaskMonitor.shortages() > shortages;
       Throwable own =
