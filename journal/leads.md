@@ -22,7 +22,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: an expired topic of several partitions, which another partitioner than Java's wrote, asks for consent before its first read.
 - Read: a delete before an incremental snapshot still stops a Debezium source, if the events have no schema or the old row no nullable value.
 - Read: a revoked restore can leave a stale `.next-logs`.
-- Seen: if the old job fails on a pending batch, `run` switches to a new job that fails on it too. With `--on-poison quarantine`, the old job quarantines the record that a waiting fix could read. No test now has a build lose the pending batches that it took along.
+- Seen: if the old job fails on a pending batch, `run` switches to a new job that fails on it too. With `--on-poison quarantine`, the old job quarantines the record that a waiting fix could read.
 - Read: a task that runs alone after a caught lack of memory waits only 10 s for the job's stray threads.
 - Read: this release's `cancel` first asks for a route that a server of 0.4.0 lacks.
 - Read: a source's snapshot has no `--reset-order`, so a table whose order column changes between times and numbers may stop it for good.

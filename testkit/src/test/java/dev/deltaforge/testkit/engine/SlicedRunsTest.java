@@ -151,7 +151,7 @@ class SlicedRunsTest {
 
     // Three slices were done before, and catching up took two workflows.
     assertThat(store.head().report().get("reason").asText())
-        .endsWith("in " + (slices + 1) + " slices");
+        .contains("in " + (slices + 1) + " slices; removed data was NOT erased");
     assertThat(store.head().job()).isEqualTo("next");
     assertExactAndTidy();
   }
@@ -175,7 +175,8 @@ class SlicedRunsTest {
 
     // Four slices were done before, and catching up took two workflows. Erasing a record takes one.
     assertThat(store.head().report().get("reason").asText())
-        .endsWith("in " + (slices + (beganWithBatch ? 1 : 2)) + " slices");
+        .contains(
+            "in " + (slices + (beganWithBatch ? 1 : 2)) + " slices; removed data was NOT erased");
     assertExactAndTidy();
   }
 
