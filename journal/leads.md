@@ -46,6 +46,10 @@ Suspected losses and wrong answers come first.
 
 ## Limits of the newer parts
 
+- Seen: a server that stops leading keeps its long round's files until their version is published, or [an erasing run](bugs/erasing-spared-an-earlier-terms-compaction.md) comes. Read: its own clean-up spares them even on a full disk, until it restarts.
+- Read: if one process erases while another's long round still writes kept input, later files of that round can outlast the erasing steps.
+- Read: on HDFS each file that is opened ahead reserves a whole block on its DataNodes, so a nearly full disk may refuse writes sooner.
+- Read: a repeated batch can be told that it is a duplicate before its entry has a witness. That matters only if the entry's file is then lost.
 - Seen: `batches` does not name a source's files, so finding the version to roll back to takes guessing. `source add` accepts a missing folder without a warning.
 - Not tried: many large uploads at once in an ingest process of 512 MB, since each now reserves 7 MiB.
 - Read: an Iceberg catalog that is restored more than about eight versions back names deleted metadata, and its tables must be dropped.
