@@ -246,10 +246,12 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A full backlog gave a source advice that it cannot follow](a-full-backlog-keeps-out-a-sources-correction.md)
 - [A full ext4 disk kept the files of dead runs](a-full-ext4-disk-keeps-the-files-of-dead-runs.md)
 - [A full run stopped all versions while it checked the kept ones](a-full-run-stopped-all-versions-while-it-checked-the-kept-ones.md)
+- [A full run that switched jobs erased too little, and did not say so](a-full-run-that-switches-jobs-erases-too-little.md)
 - [A full run with a smaller heap quarantined kept records](a-full-run-with-a-smaller-heap-quarantines-kept-records.md)
 - [A full scratch disk quarantines sound records](a-full-scratch-disk-quarantines-sound-records.md)
 - [A full scratch disk turns sound records into failures](a-full-scratch-disk-turns-sound-records-into-failures.md)
 - [A full temporary folder called sound Parquet bad](full-temporary-folder-calls-sound-parquet-bad.md)
+- [A future that nobody read hid a lack of memory](a-future-that-nobody-reads-hides-a-lack-of-memory.md)
 - [A gateway's 200 passed for no changes, or for a pin](a-gateways-200-passes-for-no-changes-or-a-pin.md)
 - [A gateway's 403, 302, 499 or page of HTML called a batch refused that may have been accepted](a-gateways-own-answer-is-taken-for-a-refusal.md)
 - [A gateway's 404 counted as a missing Iceberg table](a-gateways-404-counts-as-a-missing-iceberg-table.md)
@@ -257,6 +259,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A gateway's 404 or 408 called a batch refused that may have been accepted](a-gateway-refuses-an-accepted-batch.md)
 - [A getter that was called by reflection made a token count](a-getter-by-reflection-makes-a-token-count.md)
 - [A group that may only read a store could replace its jobs](a-reading-group-can-replace-the-jobs.md)
+- [A guarded subquery paired all its rows with all outer keys](a-guarded-subquery-paired-all-rows.md)
 - [A half-closed connection called a sound batch wrong](half-closed-connection-calls-a-sound-batch-wrong.md)
 - [A header could override the method](a-header-overrides-the-method.md)
 - [A hold or an outage lets a poison record fail a sound deployment](a-hold-or-an-outage-lets-a-poison-record-fail-a-sound-deployment.md)
@@ -286,6 +289,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A join changed a large array for other partners](a-join-changes-a-large-array-for-other-partners.md)
 - [A join copied its large side to every bucket](a-join-copies-its-large-side-to-every-bucket.md)
 - [A join to an aggregate by a decimal key doubled rows](decimal-key-join-doubles-rows.md)
+- [A kept entry hid a key from an erasure](a-kept-entry-hides-a-key-from-an-erasure.md)
 - [A key or a date format from define mixed rows](a-key-or-a-date-format-from-define-mixes-rows.md)
 - [A key that later became deferrable lost rows](a-key-that-later-became-deferrable-loses-rows.md)
 - [A key that was retyped to an instant lost a user's values](a-key-retyped-to-an-instant-loses-a-users-values.md)
@@ -535,6 +539,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A revisit of an earlier fetch left a stale page](warc-revisit-of-an-older-capture-leaves-a-stale-page.md)
 - [A revisit of another URL left a stale page](warc-revisit-of-another-url-leaves-a-stale-page.md)
 - [A rewritten lake file released its quarantined records](a-rewritten-lake-file-releases-its-quarantined-records.md)
+- [A rollback after a salvage returned a source to the backup's position](a-rollback-after-a-salvage-returned-to-the-backups-position.md)
 - [A rollback could replace every record without `--confirm`](a-rollback-replaces-every-record-unconfirmed.md)
 - [A rollback did not restore order values after two deployments](a-rollback-does-not-restore-order-values-after-two-deployments.md)
 - [A rollback did not withdraw a deployment's approval](a-rollback-does-not-withdraw-a-deployments-approval.md)
@@ -598,6 +603,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A slow clock let an older line replace a newer record](a-slow-clock-lets-an-older-line-replace-a-newer-record.md)
 - [A slow clock refused a sound batch for good](a-slow-clock-refuses-a-sound-batch-for-good.md)
 - [A slow first attempt held all uploads](a-slow-first-attempt-holds-all-uploads.md)
+- [A slow record was blamed for its interrupt](a-slow-record-is-blamed-for-its-interrupt.md)
 - [A slow replay still expired the version of its rollback](a-slow-replay-still-expires-its-rollback.md)
 - [A slow sender of a long line held up other uploads](a-slow-sender-of-a-long-line-holds-up-other-uploads.md)
 - [A slow web archive held what other uploads need](a-slow-web-archive-holds-what-others-need.md)
@@ -643,6 +649,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A takeover served an older version](a-takeover-serves-an-older-version.md)
 - [A takeover that came before its file is refused for good](a-takeover-that-came-before-its-file-is-refused-for-good.md)
 - [A takeover under load seals the store and cannot finish](a-takeover-under-load-seals-the-store-and-cannot-finish.md)
+- [A task was not alone beside a stray thread](a-task-is-not-alone-beside-a-stray-thread.md)
 - [A team's exclusion of bad nodes stopped every run](a-teams-exclusion-of-bad-nodes-stops-every-run.md)
 - [A team's longer heartbeat got every executor killed](a-teams-longer-heartbeat-gets-every-executor-killed.md)
 - [A team's own Spark rebuilt every step that uses Jackson](own-spark-rebuilds-every-step-that-uses-jackson.md)
@@ -776,6 +783,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An ordered input dropped Debezium's changes](an-ordered-input-drops-debeziums-changes.md)
 - [An outage ended a held build for good](an-outage-ends-a-held-build-for-good.md)
 - [An outage of DNS failed a sound deployment](a-dns-outage-fails-a-sound-deployment.md)
+- [An outer column beside a subquery's aggregate was refused](an-outer-column-beside-an-aggregate-was-refused.md)
 - [An overtaken run quarantines a good record](an-overtaken-run-quarantines-a-good-published-record.md)
 - [An unchanged large column became null](debezium-nulls-an-unchanged-large-column.md)
 - [An undeclared Russian page was read in the Macintosh's encoding](undeclared-russian-is-read-as-the-macintoshs.md)
@@ -841,6 +849,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Erasing beside a held deployment kept the record](erasing-beside-a-held-deployment-keeps-the-record.md)
 - [Erasing kept an answer if a version came between its steps](erasing-keeps-an-answer-if-a-version-comes-between-its-steps.md)
 - [Erasing kept the answers of a cancelled deployment](erasing-keeps-the-answers-of-a-cancelled-deployment.md)
+- [Erasing spared what the server had compacted in an earlier term](erasing-spared-an-earlier-terms-compaction.md)
 - [Every task of a long stage got a second attempt](every-task-of-a-long-stage-gets-a-second-attempt.md)
 - [Executors lacked a library for the check of saved records](executors-lack-a-library-for-the-check-of-saved-records.md)
 - [Executors with other settings published wrong rows](executors-with-other-settings-publish-wrong-rows.md)
@@ -1048,6 +1057,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The way back to an expired version discarded quarantined records](the-way-back-to-an-expired-version-discards-quarantined-records.md)
 - [Thirteen branches in a row stopped all runs](thirteen-branches-in-a-row-stop-all-runs.md)
 - [Three unrelated kills quarantine a sound record](three-unrelated-kills-quarantine-a-sound-record.md)
+- [Tied files that agree stopped a source](tied-files-that-agree-stopped-a-source.md)
 - [Tiny header fields without a token exhausted the heap](tiny-headers-without-a-token-exhaust-the-heap.md)
 - [Too long a job was accepted, and never ran](too-long-a-job-is-accepted-and-never-runs.md)
 - [Totals became a record beside a waiting deployment](totals-become-a-record-beside-a-waiting-deployment.md)
@@ -1080,6 +1090,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [With TLS, a cluster without its store was healthy](with-tls-a-cluster-without-its-store-is-healthy.md)
 - [With `--every now`, a mistake could not be undone after seconds](with-every-now-a-mistake-cannot-be-undone-after-seconds.md)
 - [Without Perl, the inbox missed a writer on the host](inbox-in-a-container-without-perl-loses-the-hosts-writer.md)
+- [Without schemas, Debezium fills a `String` with Base64](without-schemas-debezium-fills-a-string-with-base64.md)
 - [Zones that were added to a running cluster protected nothing](zones-that-are-added-later-protect-nothing.md)
 - [`--keep-answers` failed where only the servers had the key](keep-answers-fails-where-only-the-servers-have-the-key.md)
 - [`CASE` did not guard a subquery](case-did-not-guard-a-subquery.md)

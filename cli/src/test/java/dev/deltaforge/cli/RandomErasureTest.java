@@ -70,7 +70,7 @@ class RandomErasureTest {
   }
 
   static LongStream seeds() {
-    return Seeds.of(1, 8);
+    return Seeds.of(1, 16);
   }
 
   @BeforeEach

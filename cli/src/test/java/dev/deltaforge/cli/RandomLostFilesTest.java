@@ -53,7 +53,7 @@ class RandomLostFilesTest {
       Map<String, String> rows, Map<String, String> quarantined, Map<String, String> later) {}
 
   static LongStream seeds() {
-    return Seeds.of(1, 6);
+    return Seeds.of(1, 16);
   }
 
   @ParameterizedTest
