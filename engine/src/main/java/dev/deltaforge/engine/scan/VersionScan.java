@@ -34,14 +34,15 @@ public record VersionScan(
    */
   public <R extends Serializable> List<R> read(
       String stage, List<Split> wholes, BiFunction<Integer, List<Split>, Task<R>> taskOf) {
-    long bytes = wholes.stream().mapToLong(Split::bytes).sum();
-    int shards = runner.shards(bytes * EXPANSION, store.partitions());
+    long bytes = EXPANSION * wholes.stream().mapToLong(Split::bytes).sum();
+    Runner place = runner.placeFor(bytes);
+    int shards = place.shards(bytes, store.partitions());
     List<Task<R>> tasks = new ArrayList<>();
     for (int i = 0; i < shards; i++) {
       int shard = i;
       tasks.add(taskOf.apply(shard, wholes.stream().map(it -> it.cut(shard, shards)).toList()));
     }
-    return new ShardRunner(runner, job, tracker).run(stage, shards, tasks).results();
+    return new ShardRunner(place, job, tracker).run(stage, shards, tasks).results();
   }
 
   /** Reads the version's tables, and returns those whose rows do not have their digest. */

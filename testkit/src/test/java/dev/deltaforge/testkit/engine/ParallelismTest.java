@@ -6,6 +6,8 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.operator.Operator.Role;
 import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.report.ProgressTracker;
+import dev.deltaforge.engine.scan.VersionScan;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
@@ -39,14 +41,16 @@ class ParallelismTest {
   private final List<Integer> shardCounts = new ArrayList<>();
   private final AtomicInteger fetchTasks = new AtomicInteger();
   private final AtomicInteger questionsToAll = new AtomicInteger();
+  private Store store;
+  private Runner twoPreferred;
   private JobDriver driver;
 
   @BeforeEach
   void build(@TempDir Path folder) {
-    Store store = Drivers.newStore(folder, 16);
+    store = Drivers.newStore(folder, 16);
     Runner threads =
         new InterceptingRunner(new ThreadRunner(store.storage(), 4), this::countFetches);
-    Runner twoPreferred = new Cluster(threads);
+    twoPreferred = new Cluster(threads);
     driver = new JobDriver(new Pages(new AtomicLong()), store, twoPreferred);
     driver.submit("pages", Pages.range(0, PAGES, Change::upsert));
     driver.run(Mode.FULL);
@@ -101,6 +105,27 @@ class ParallelismTest {
     driver.engine().prepare(driver.job());
 
     assertThat(shardCounts).containsOnly(PREFERRED_WORKERS);
+  }
+
+  @Test
+  void onlyALargeScanAsForAnExportGoesToAllWorkers() {
+    scanHead();
+    assertThat(shardCounts).containsExactly(PREFERRED_WORKERS);
+    assertThat(questionsToAll).as("a question would start Spark").hasValue(0);
+
+    driver.submit("pages", Pages.range(PAGES, 20 * PAGES, Change::upsert));
+    driver.run(Mode.FULL);
+    shardCounts.clear();
+    scanHead();
+
+    assertThat(shardCounts).containsExactly(ALL);
+  }
+
+  private void scanHead() {
+    long head = store.head().number();
+    var scan =
+        new VersionScan(store, head, twoPreferred, driver.job(), ProgressTracker.unwatched());
+    assertThat(scan.tablesThatDiffer()).isEmpty();
   }
 
   private static Change withLargeBody(Page page) {
