@@ -11,7 +11,9 @@ A cluster has two places for a run: [the pairs](worker-pairs.md), whose caches a
 ## The place is explicit
 
 A runner does its own work, offers a view for `large()` work, and says up to how many bytes it is the better place (`mostBytes`). `Parallelism` holds the place beside the shards. That replaced `roamingShards`, `shardsOnPreferredWorkers`, `wide` and `Pairing.mostShards`.
-`OnDemandRunner` still passes on questions about shards and cores, but only work that has gone to Spark asks them, or a cluster without pairs. To size Spark's work from the list of resident workers would fail just when there are none.
+`OnDemandRunner` still passes on questions about sizes, but only work that has gone to Spark asks them, or a cluster without pairs. To size Spark's work from the list of resident workers would fail just when there are none.
+
+Our first version forgot that a server whose executors hold the workers has one `ClusterRunner` inside another. The outer one did not pass the place on, so no run reached Spark. `CancelledStageIT` showed it.
 
 A run compares its keys on the pairs, and moves only after that. A run that then turns full goes by the same limit. A requested full run and a first build always go to Spark, which has the larger heap.
 
@@ -22,7 +24,14 @@ A run compares its keys on the pairs, and moves only after that. A run that then
 | on Spark | `97950a46d`, "Say where work goes, and ask Spark nothing about work that stays on the pairs" | starts again there beyond 16 MiB a shard, or 128 if most cores are in pairs |
 | **on the pairs** | `9b547ba61`, "Keep large incremental runs on the pairs, unless Spark's further cores repay its start" | stays, unless Spark has over 1.5 times the cores and the saving exceeds its start |
 
-With 25% of 300,000 pages changed on three local workers, a run that moved to warm executors took 13.2 s and 46 core-seconds, once. On the pairs it took 7.9 to 10.0 s and 29 to 40, three times. Those were other builds, at other moments of a busy machine.
+Each design ran three times, in turn, on 8 workers of a quiet machine with 32 cores: `qa/benchmarks/run loads --workers 8 --pages 560000 --loads tickx3,tick/24,tick/6,tick/1,storm:25`. To make so small a run move, Spark's design had `preferredWorkers.runBytes=6m`. `verify` agreed each time.
+
+| 25% of the pages change | the run, s | core-seconds |
+| --- | --- | --- |
+| on Spark | 8.06, 8.30, 8.56 | 80, 82, 87 |
+| on the pairs | 7.11, 7.15, 8.55 | 73, 74, 83 |
+
+That is Spark's best case, as its executors were still warm from the build. We did not time a cold start here. The builds and the ticks did not differ. Ticks of 2, 8 and 48 times the size took at most 1.2, 1.7 and 4.6 times as long as a tick, and cost at most 1.1, 1.7 and 5.1 times as much.
 
 The pairs needed no new slices. Their blocks spill to disk, and a run that outgrows the scratch disks is [sliced](bounded-runs.md) as before. With 450,000 pages for each of four workers, as on 500 machines, 25% changed in 45 s. The one full collection that we looked at left 223 MB of a heap of 1 GB.
 
