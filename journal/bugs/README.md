@@ -304,6 +304,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A lagging consumer's changes exhausted the heap](a-lagging-consumers-changes-exhaust-the-heap.md)
 - [A lake file that was added again under its old name was not read](a-file-that-is-added-again-under-its-old-name-is-not-read.md)
 - [A lake source missed a repeated key whose hash a removed key had](a-lake-source-misses-a-repeated-key-whose-hash-a-removed-key-has.md)
+- [A large export stayed on the resident workers](a-large-export-stays-on-the-resident-workers.md)
 - [A large page exhausted a small server's heap](a-large-page-exhausts-a-small-servers-heap.md)
 - [A late `sink sync` took the target back from a restored store](a-late-sink-sync-takes-the-target-back.md)
 - [A late batch for a dropped input failed a deployment](a-late-batch-for-a-dropped-input-fails-a-deployment.md)
