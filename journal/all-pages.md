@@ -197,6 +197,7 @@
 - [Ordinary files](ordinary-files.md)
 - [What an idle server costs](idle-servers.md)
 - [Renamed words](renamed-words.md)
+- [The targets for speed, and what stands in their way](speed-targets.md)
 
 ## A job's code
 
