@@ -198,6 +198,7 @@
 - [What an idle server costs](idle-servers.md)
 - [Renamed words](renamed-words.md)
 - [The targets for speed, and what stands in their way](speed-targets.md)
+- [Where the time goes, on 40 machines](where-the-time-goes-2.md)
 
 ## A job's code
 

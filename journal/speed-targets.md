@@ -1,11 +1,11 @@
 # The targets for speed, and what stands in their way
 
-These follow [the table of 500 machines](where-the-time-goes.md). **None of the work below has run at that size yet,** so "met" means only at the size that is named. Each page has its method, its ranges and what failed.
+These follow [the table of 500 machines](where-the-time-goes.md). **None of the work below has run at that size yet,** so "met" means only at the size that is named. [One run on 40 machines](where-the-time-goes-2.md) has all the changes together. Each page has its method, its ranges and what failed.
 
 | target | state | what stands in the way |
 | --- | --- | --- |
 | a warm tick in 5.5 s | not shown. On 24 machines a run [got 0.4 s shorter](early-files.md), and on 32 the uploads [gained nothing](upload-path.md) with a healthy NameNode | the slowest DataNode ends the uploads; fifteen calls in a row before a run, and about thirteen in its notice |
-| its core-seconds, no more than 0.4.0's | not shown | |
+| its core-seconds, no more than before | **missed** in [one run on 40 machines](where-the-time-goes-2.md): 62 against 56 | not traced |
 | ticks of 2, 8 and 48 times the size, in proportion | [met on 8 local workers](where-runs-go.md) | a full network restarts a large run |
 | 25% of the pages, within 1.2 of the cheaper mode | [met on 3 local workers](where-runs-go.md#the-targets) | |
 | the build, toward twice its limit | [0.73 of the time locally](lighter-builds.md), mostly from a fix that large builds do not see | a flat profile, and cores that are shared with the network |
