@@ -29,9 +29,11 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A deployment leaves no trace. Two stores have one live job, and get the same lines, web archives,
@@ -151,6 +153,14 @@ class RandomDeploymentsTest {
         ? LongStream.of(seed)
         : LongStream.range(
             0, Integer.getInteger("seeds", Boolean.getBoolean("allSeeds") ? 200 : 6));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a revisit is listed for refetching only in the store that had deployments",
+      withExceptions = AssertionError.class)
+  void aDeploymentLeavesNoTraceInTheListToRefetch() throws IOException {
+    aDeploymentLeavesNoTrace(195);
   }
 
   @ParameterizedTest(name = "-Dseed={0}")
