@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
 
-@Command(name = "remove", header = "Stop and forget one. The other system keeps what it has.")
+@Command(name = "remove", header = "Stop one. Its position and the other system's data stay.")
 final class RemoveConnectorCommand extends TargetCommand {
   @ParentCommand ConnectorGroup group;
 
