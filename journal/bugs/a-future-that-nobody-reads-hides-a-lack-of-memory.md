@@ -9,6 +9,6 @@
 **Fix.** A lack of memory is noted as it leaves a method or enters a `finally`, if only the job runs on that thread (`EscapeNotes`). This holds for each `run` and `call`, and for all methods of a class that names a future or an executor.
 To treat every method so would give each call in a parser a handler to compile. A hook in the JDK's futures could not tell the job's from ours.
 
-**Still open** if the future is given a method of another class that names no future, as in `submit(parser::parse)`. Nor is the error seen in a method with a `synchronized` block until it reaches the caller, or if the task's own thread runs the future.
+That missed `submit(parser::parse)`, so [hooks in the JDK](a-method-reference-hides-a-lack-of-memory.md) have replaced all but the notes in `finally` blocks.
 
-**Test.** `CaughtLackOfMemoryTest.aFutureThatNobodyReadsHidesNone`. The one after it is expected to fail.
+**Test.** `CaughtLackOfMemoryTest.aFutureThatNobodyReadsHidesNone`.

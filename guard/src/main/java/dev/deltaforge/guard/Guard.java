@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /**
  * Holds the code of one {@link GuardedLoader} to its {@link Policy}. Thread-safe.
@@ -74,6 +75,14 @@ public final class Guard {
    */
   public static void install() {
     HookInstaller.install();
+  }
+
+  /**
+   * Names the process's one listener for what any future keeps, and what any thread dies of. It is
+   * called on that thread, before the future completes.
+   */
+  public static void onSwallowed(Consumer<Throwable> listener) {
+    MachineFaults.swallowed = listener;
   }
 
   public Policy policy() {

@@ -121,6 +121,12 @@ final class Hooks {
     replace("java.nio.file.FileSystemException", "<init>", STRING + "L", reason, 3);
     Rule write = (stream, unused) -> MachineFaults.onWrite((FileOutputStream) stream);
     replace("java.io.FileOutputStream", "write", "(", write, 0);
+
+    Rule kept = (thrown, unused) -> MachineFaults.onSwallowed((Throwable) thrown);
+    replace("java.util.concurrent.FutureTask", "setException", "(", kept, 1);
+    replace("java.util.concurrent.ForkJoinTask", "trySetThrown", "(", kept, 1);
+    replace("java.util.concurrent.CompletableFuture", "encodeThrowable", "(", kept, 0);
+    replace("java.lang.Thread", "dispatchUncaughtException", "(", kept, 1);
   }
 
   private void scratch() {

@@ -4,6 +4,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Notes that the machine has failed a job's call, as the JDK makes the exception. So the fault
@@ -33,7 +34,21 @@ final class MachineFaults {
 
   private static final ThreadLocal<Boolean> LAST_WROTE_TO_CONSOLE = new ThreadLocal<>();
 
+  static volatile Consumer<Throwable> swallowed;
+
   private MachineFaults() {}
+
+  /** Is told what a future is about to keep, or a thread to die of. */
+  static Object onSwallowed(Throwable thrown) {
+    try {
+      if (swallowed != null) {
+        swallowed.accept(thrown);
+      }
+    } catch (VirtualMachineError ignored) {
+      // The future must complete all the same.
+    }
+    return Hook.PROCEED;
+  }
 
   /** Is told the reason of each {@link IOException} that is being made. */
   static Object onException(Object reason) {

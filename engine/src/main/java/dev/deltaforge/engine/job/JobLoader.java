@@ -176,6 +176,7 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
               }
             });
     running().activity.add(guard);
+    Guard.onSwallowed(JobHooks::swallowed);
   }
 
   public JobActivity activity() {

@@ -51,26 +51,29 @@ public final class JobHooks {
     }
   }
 
-  /** Is called with each {@code Throwable} parameter, as a future hands one to its fallback. */
+  /**
+   * Is called with each {@code Throwable} parameter, as a future hands one to its fallback, and
+   * with what enters some {@code finally} blocks.
+   */
   public static void given(Throwable thrown) {
     if (Heap.isOutOfMemory(thrown)) {
       noteOutOfMemory();
     }
   }
 
-  /** Is called with what leaves a method that may be a future's work. */
-  public static void escapes(Throwable thrown) {
-    if (Heap.isOutOfMemory(thrown) && mayGoUnseen()) {
+  /**
+   * Is called with what the JDK keeps in a future, which nobody may read, or lets a thread die of.
+   * A thread that jobs share, as those of the common pool, may have worked for any task.
+   */
+  public static void swallowed(Throwable thrown) {
+    if (!Heap.isOutOfMemory(thrown)) {
+      return;
+    } else if (Thread.currentThread().getContextClassLoader() instanceof JobClasses job) {
+      job.taint();
       noteOutOfMemory();
-    }
-  }
-
-  /** What is thrown on a thread of ours reaches its task. */
-  private static boolean mayGoUnseen() {
-    try {
-      return JobFrames.runsOnlyTheJob(Thread.currentThread());
-    } catch (OutOfMemoryError stillFull) {
-      return true;
+    } else if (thrown instanceof OutOfMemoryError) {
+      TaskMonitor.noteOwnerlessShortage();
+      StrayWork.expect();
     }
   }
 

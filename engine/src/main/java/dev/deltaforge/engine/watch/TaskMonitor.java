@@ -35,6 +35,9 @@ public final class TaskMonitor implements AutoCloseable {
 
   private static final AtomicLong SHORTAGES = new AtomicLong();
 
+  /** Those of the shortages that may have been any task's. */
+  private static final AtomicLong OWNERLESS = new AtomicLong();
+
   /** The input records that a task maps. */
   public interface Records {
     /** Describes the record under way, should the process die on it. */
@@ -84,6 +87,7 @@ public final class TaskMonitor implements AutoCloseable {
   private Place place;
 
   private final long shortagesBefore = SHORTAGES.get();
+  private final long ownerlessBefore = OWNERLESS.get();
   private boolean causedTaint;
   private boolean wasInterrupted;
   private int interrupts;
@@ -333,6 +337,9 @@ public final class TaskMonitor implements AutoCloseable {
 
   /** Returns whether the task's {@link JobClasses} are tainted, by itself or by another task. */
   public boolean isTainted() {
+    if (watchdog != null && OWNERLESS.get() != ownerlessBefore) {
+      taint();
+    }
     return classes != null && classes.isTainted();
   }
 
@@ -357,6 +364,12 @@ public final class TaskMonitor implements AutoCloseable {
     SHORTAGES.incrementAndGet();
     taint();
     Retirement.request("its heap has run out");
+  }
+
+  /** Says that some thread has lacked memory, and taints the classes of every running task. */
+  static void noteOwnerlessShortage() {
+    SHORTAGES.incrementAndGet();
+    OWNERLESS.incrementAndGet();
   }
 
   /** Returns whether this is a lack of direct memory that the task's own classes have caused. */

@@ -11,6 +11,7 @@ import dev.deltaforge.engine.operator.input.ResultReader;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.watch.CallTimer;
 import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.formats.marker.FingerprintLookup.Kept;
 import dev.deltaforge.guard.Guard;
 import java.time.Duration;
@@ -142,6 +143,7 @@ public final class NoiseFilter {
     private boolean isNoise(Candidate line) {
       RowWriter fields = decoder.fieldsOf(line.row, HEADER, line.keyEnd);
       RowWriter result = null;
+      long shortages = TaskMonitor.shortages();
       timer.step();
       try {
         result = reader.resultOf(fields);
@@ -161,6 +163,7 @@ public final class NoiseFilter {
       }
       return result != null
           && !isOff
+          && TaskMonitor.shortages() == shortages
           && !hasUnforeseenClass()
           && line.kept.hasResult(reader.hashOf(line.row.bytes(), HEADER, line.keyEnd, result));
     }

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A map parses in a future, which runs out of memory. */
 class CaughtLackOfMemoryTest {
@@ -119,12 +118,18 @@ class CaughtLackOfMemoryTest {
         }""");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "no method on that thread is known as a future's work",
-      withExceptions = AssertionError.class)
-  void norDoesOneThatIsGivenAnotherClassesMethod() throws IOException {
-    checkIsParsed("pool.invokeAll(List.of(parser::parse));");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pool.invokeAll(List.of(parser::parse));",
+        "new java.util.concurrent.FutureTask<>(parser::parse).run(); Thread.sleep(0);",
+        "java.util.concurrent.ForkJoinPool.commonPool().invokeAll(List.of(parser::parse)); Thread.sleep(0);",
+        "var it = java.util.concurrent.ForkJoinPool.commonPool().submit(parser::parse); while (!it.isDone()) Thread.sleep(1);",
+        "var it = java.util.concurrent.CompletableFuture.supplyAsync(parser::parse); while (!it.isDone()) Thread.sleep(1);",
+        "var it = new Thread(parser::parse); it.start(); it.join();"
+      })
+  void norDoesOneThatIsGivenAnotherClassesMethod(String handOver) throws IOException {
+    checkIsParsed(handOver);
   }
 
   /** Any failure taints the classes, as a lack of memory does. */

@@ -17,21 +17,20 @@ import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Shows {@link JobHooks#escapes} a lack of memory that leaves a method, since a future that nobody
- * reads would swallow it. A {@code finally} shows it first, as that may let the task go on.
+ * Shows {@link JobHooks#given} what enters a {@code finally}, which may let a task go on before the
+ * JDK has seen that its thread lacked memory. It is only for code that may work on another thread,
+ * since the call may overflow a full stack, and so skip the block.
  */
-final class EscapeNotes extends MethodNode {
-  private static final String LACK = Type.getInternalName(OutOfMemoryError.class);
+final class FinallyNotes extends MethodNode {
   private static final Pattern FUTURES =
-      Pattern.compile("java/util/concurrent/\\w*(Future|Executor|ForkJoin|Completion|Recursive)");
+      Pattern.compile(
+          "java/util/concurrent/\\w*(Future|Executor|ForkJoin|Completion|Recursive|Latch|Semaphore|Phaser|Barrier)");
 
   private final MethodVisitor next;
-  private final boolean hasFrames;
 
-  EscapeNotes(MethodVisitor next, String descriptor, int classVersion) {
+  FinallyNotes(MethodVisitor next, String descriptor) {
     super(Opcodes.ASM9, 0, "", descriptor, null, null);
     this.next = next;
-    hasFrames = (classVersion & 0xffff) >= Opcodes.V1_6;
   }
 
   /** Returns whether any method of this class may be a future's work. */
@@ -55,7 +54,6 @@ final class EscapeNotes extends MethodNode {
           .map(it -> it.handler)
           .distinct()
           .forEach(this::noteInFinally);
-      noteOnLeaving();
     }
     accept(next);
   }
@@ -82,21 +80,6 @@ final class EscapeNotes extends MethodNode {
     }
   }
 
-  private void noteOnLeaving() {
-    LabelNode start = new LabelNode();
-    LabelNode handler = new LabelNode();
-    instructions.insert(start);
-    instructions.add(handler);
-    if (hasFrames) {
-      visitFrame(Opcodes.F_FULL, 0, new Object[0], 1, new Object[] {LACK});
-    }
-    visitInsn(Opcodes.DUP);
-    instructions.add(hook());
-    visitInsn(Opcodes.ATHROW);
-    tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, LACK));
-    maxStack = Math.max(maxStack, 2);
-  }
-
   /** Passes over labels, lines and frames. */
   private static AbstractInsnNode firstFrom(AbstractInsnNode node) {
     AbstractInsnNode first = node;
@@ -108,6 +91,6 @@ final class EscapeNotes extends MethodNode {
 
   private static MethodInsnNode hook() {
     String owner = Type.getInternalName(JobHooks.class);
-    return new MethodInsnNode(Opcodes.INVOKESTATIC, owner, "escapes", "(Ljava/lang/Throwable;)V");
+    return new MethodInsnNode(Opcodes.INVOKESTATIC, owner, "given", "(Ljava/lang/Throwable;)V");
   }
 }
