@@ -30,5 +30,3 @@ So a field that producers send between a failure and the next deployment is not 
 ## What is left
 
 - A waiting job's checks and types can refuse a line until it is cancelled.
-- A quarantine ends early if a field is dropped [that differed in its last line of noise](bugs/a-drop-after-noise-ends-a-quarantine.md).
-- A JSON line that repeats an archived page, with a member that only a waiting job declares, drops that page's validators. Its next revisit is listed for a new fetch.

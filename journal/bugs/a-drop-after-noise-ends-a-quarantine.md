@@ -8,8 +8,8 @@
 
 **Fix.** The new line gets the dropped fields of the record that stood in, and is fingerprinted in each earlier version (`FieldMixer`). That needs its bytes. So once an input's fields have changed, no noise stands for a key whose quarantine is pending.
 
-**Still open** if the dropped field itself differed in the noise. Two stores then differ only in a salted hash of a value that neither has, so a repeat cannot be told from a correction. To keep the quarantine in doubt would hide corrections. A hash for each field would cost every line of noise.
+That failed if the dropped field itself differed in the noise, so a line of noise now leaves [a hash of each field](a-dropped-field-that-was-noise-ends-a-quarantine.md).
 
-**Test.** `LiveFieldsTest.aQuarantineOutlastsADroppedFieldAfterNoise`. The one that ends in `ThatWasNoise` is expected to fail.
+**Test.** `LiveFieldsTest.aQuarantineOutlastsADroppedFieldAfterNoise`.
 
 **Cost.** While a quarantine of such an input is pending, its uploads keep their lines whole.

@@ -29,7 +29,8 @@ import java.util.stream.LongStream;
  * </ul>
  *
  * <p>The key's validators are kept XORed with the fingerprint of the record that they came with, so
- * they match no other record. A line without a stamp thus never changes them.
+ * they match no other record. That is its fingerprint in the fields of the live job. A line without
+ * a stamp thus never changes them.
  *
  * <p>After a noise marker, the key's record counts as the line that was sent, by a {@link StandIn}.
  * So no outcome depends on whether a line became a marker.
@@ -48,6 +49,9 @@ public final class KeyOrder {
 
   /** The same for the line that was sent, which differs only if that was noise. */
   private long record;
+
+  /** The same for that line in the fields of the job that was live then. */
+  private long live;
 
   /** It is of another record only until a rollback's line has brought that record back. */
   private StandIn standIn = StandIn.NONE;
@@ -111,7 +115,7 @@ public final class KeyOrder {
   public void restore(Stamp saved) {
     standIn = StandIn.in(saved);
     stamp = standIn.removeFrom(saved);
-    record = kept == standIn.kept() ? standIn.sent() : kept;
+    applyStandIn();
   }
 
   /** Gives the key the record of a line, or none if that is 0. */
@@ -120,7 +124,12 @@ public final class KeyOrder {
       standIn = ofLine;
     }
     kept = next;
+    applyStandIn();
+  }
+
+  private void applyStandIn() {
     record = kept == standIn.kept() ? standIn.sent() : kept;
+    live = kept == standIn.kept() ? standIn.live() : kept;
   }
 
   /** Returns the stamp of a delete that passes on a snapshot's date, as one in an export does. */
@@ -229,12 +238,15 @@ public final class KeyOrder {
     if (has(stamp, LACKED) && (kind == PartLayout.Kind.UPSERT || line.hasValue())) {
       stamp = (isInDoubt() ? Stamp.NONE : stamp).withValidators(validatorsBut(LACKED).toArray());
     }
-    long before = record;
+    long recordBefore = record;
+    long liveBefore = live;
     awaitsSnapshotLine = false;
     hasRecord = kind == PartLayout.Kind.UPSERT;
     keep(hasRecord ? ByteBuffer.wrap(row).getLong(keyEnd) : 0, ofLine);
     if (!line.isEmpty()) {
-      stamp = (line.hasValue() ? line : stamp).withValidators(validatorsAfter(line, before));
+      stamp =
+          (line.hasValue() ? line : stamp)
+              .withValidators(validatorsAfter(line, recordBefore, liveBefore));
     } else if (!hasRecord && !stamp.hasValue()) {
       stamp = Stamp.NONE;
     }
@@ -242,16 +254,33 @@ public final class KeyOrder {
   }
 
   /** A line that names no fetch leaves the validators of an earlier one, whatever marks it has. */
-  private long[] validatorsAfter(Stamp line, long before) {
-    if (!FunctionChange.areOnlyMarks(line.validators()) || (line.hasValue() && record != before)) {
+  private long[] validatorsAfter(Stamp line, long recordBefore, long liveBefore) {
+    boolean isChanged = record != recordBefore;
+    if (!FunctionChange.areOnlyMarks(line.validators())) {
+      return live == record ? boundToRecord(line) : boundForBothJobs(line);
+    } else if (line.hasValue() && isChanged && live != liveBefore) {
       return boundToRecord(line);
     }
-    return line.validators().length == 0
+    boolean untiesValue = line.hasValue() && isChanged;
+    boolean hasMarks = line.validators().length > 0;
+    return !untiesValue && !hasMarks
         ? stamp.validators()
         : LongStream.concat(
-                LongStream.of(stamp.validators()).filter(it -> !FunctionChange.isMark(it ^ before)),
+                LongStream.of(stamp.validators())
+                    .filter(it -> !untiesValue || it != recordBefore)
+                    .filter(it -> !hasMarks || !FunctionChange.isMark(it ^ liveBefore)),
                 LongStream.of(boundToRecord(line)))
             .toArray();
+  }
+
+  /** Once the waiting job is live, a line that repeats the fetch has all of its fields. */
+  private long[] boundForBothJobs(Stamp fetch) {
+    return LongStream.concat(
+            LongStream.of(boundToRecord(fetch)),
+            LongStream.of(fetch.validators())
+                .filter(it -> !FunctionChange.isMark(it))
+                .map(it -> it ^ record))
+        .toArray();
   }
 
   /** Gives the key the value that its record holds, unless a revisit has given it a later date. */
@@ -286,7 +315,8 @@ public final class KeyOrder {
 
   /** Returns the key's stamp, as it is saved. */
   public Stamp stamp() {
-    return standIn.addTo(stamp);
+    // Only validators need the fingerprint in the live job's fields.
+    return standIn.isNoise() || stamp.validators().length > 0 ? standIn.addTo(stamp) : stamp;
   }
 
   /** Returns the key's validators as their line gave them, or noise if its record is gone. */
@@ -302,6 +332,11 @@ public final class KeyOrder {
   /** Returns whether the key's record is another than its last line, which was noise. */
   public boolean hasStandIn() {
     return record != kept;
+  }
+
+  /** Returns the {@link FieldHashes} of that line, if it left any. */
+  public long[] fieldsOfNoise() {
+    return standIn.fields();
   }
 
   /** Returns whether the store keeps the very record of an upsert, given its row of the index. */
@@ -321,7 +356,7 @@ public final class KeyOrder {
 
   private boolean matches(Stamp touch) {
     for (long named : boundToRecord(touch)) {
-      if (hasRecord && named == 0) {
+      if (hasRecord && (named ^ live) == record) {
         return true;
       }
       for (long validator : stamp.validators()) {
@@ -336,7 +371,7 @@ public final class KeyOrder {
   private long[] boundToRecord(Stamp line) {
     long[] bound = new long[line.validators().length];
     for (int i = 0; i < bound.length; i++) {
-      bound[i] = line.validators()[i] ^ record;
+      bound[i] = line.validators()[i] ^ live;
     }
     return bound;
   }

@@ -30,7 +30,8 @@ import java.nio.ByteBuffer;
  * weight minus the position at which its key ends. All other rows have weight 1.
  *
  * <p>A <em>noise marker</em> stands for a line that differs from its basis's record, but gives the
- * same result. It has that record's fingerprint, and its own stamp with a {@link StandIn}.
+ * same result. It has that record's fingerprint, and its own stamp with a {@link StandIn}. So has
+ * any upsert with a field that only a waiting job declares.
  */
 public final class PartLayout {
   /** How many bytes a fingerprint has. */
@@ -94,8 +95,7 @@ public final class PartLayout {
 
   /** Returns whether the row of the index that a cursor stands on is a noise marker. */
   public static boolean isNoise(Cursor line, int keyEnd) {
-    return isMarker(line)
-        && !StandIn.in(stampOf(line.row(), keyEnd, line.length())).equals(StandIn.NONE);
+    return isMarker(line) && StandIn.in(stampOf(line.row(), keyEnd, line.length())).isNoise();
   }
 
   /** Makes {@code out} the start of a marker's record: its partition, key and fingerprint. */

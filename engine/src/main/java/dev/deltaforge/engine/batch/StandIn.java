@@ -4,35 +4,68 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /**
- * Says that a kept record stands in for a line that was taken for noise. Each is known by the first
- * half of its fingerprint. It is stored before the validators of a {@link Stamp}, after a constant.
- * Part of the store's format.
+ * Says that a kept record stands in for another: for a line that was taken for noise, or for that
+ * line without the fields of a job that waited. Each is known by the first half of its fingerprint.
+ * It is stored before the validators of a {@link Stamp}, after a constant. Part of the store's
+ * format.
+ *
+ * @param live the line that was sent, in the fields of the job that was live then
+ * @param fields the {@link FieldHashes} of a line that was noise, or none
  */
-public record StandIn(long kept, long sent) {
-  static final StandIn NONE = new StandIn(0, 0);
+@SuppressWarnings("ArrayRecordComponent") // They are never compared.
+public record StandIn(long kept, long sent, long live, long... fields) {
+  static final StandIn NONE = new StandIn(0, 0, 0);
 
-  private static final long MARK = 0x5374616E64496E00L;
-  private static final int LONGS = 3;
+  /** Is followed by the first two components. */
+  private static final long SHORT = 0x5374616E64496E00L;
+
+  /** Is followed by the first three, the number of fields, and those. */
+  private static final long LONG = SHORT + 1;
+
+  private static final int SHORT_LENGTH = 3;
+  private static final int FIRST_FIELD = 5;
 
   static StandIn in(Stamp stored) {
     long[] all = stored.validators();
-    return all.length >= LONGS && all[0] == MARK ? new StandIn(all[1], all[2]) : NONE;
+    if (all.length >= FIRST_FIELD && all[0] == LONG) {
+      long[] fields = Arrays.copyOfRange(all, FIRST_FIELD, FIRST_FIELD + (int) all[4]);
+      return new StandIn(all[1], all[2], all[3], fields);
+    }
+    return all.length >= SHORT_LENGTH && all[0] == SHORT
+        ? new StandIn(all[1], all[2], all[2])
+        : NONE;
+  }
+
+  boolean isNoise() {
+    return kept != sent;
   }
 
   /** Returns the stamp as it is stored. */
   public Stamp addTo(Stamp stamp) {
-    return kept == sent
-        ? stamp
-        : stamp.withValidators(
-            LongStream.concat(LongStream.of(MARK, kept, sent), LongStream.of(stamp.validators()))
-                .toArray());
+    if (length() == 0) {
+      return stamp;
+    }
+    LongStream own =
+        length() == SHORT_LENGTH
+            ? LongStream.of(SHORT, kept, sent)
+            : LongStream.concat(
+                LongStream.of(LONG, kept, sent, live, fields.length), LongStream.of(fields));
+    return stamp.withValidators(
+        LongStream.concat(own, LongStream.of(stamp.validators())).toArray());
   }
 
   /** Undoes {@link #addTo}. */
   Stamp removeFrom(Stamp stored) {
     long[] all = stored.validators();
-    return kept == sent
+    return length() == 0
         ? stored
-        : stored.withValidators(Arrays.copyOfRange(all, LONGS, all.length));
+        : stored.withValidators(Arrays.copyOfRange(all, length(), all.length));
+  }
+
+  private int length() {
+    if (live != sent || fields.length > 0) {
+      return FIRST_FIELD + fields.length;
+    }
+    return isNoise() ? SHORT_LENGTH : 0;
   }
 }

@@ -194,6 +194,7 @@ public final class DeclaredOrder {
     private boolean wasNoise;
 
     private long replacedSent;
+    private long[] replacedFields;
 
     /** Null unless it was supplied. */
     private Stamp winningValue;
@@ -241,12 +242,14 @@ public final class DeclaredOrder {
       advanceTo(part);
       long sentBefore = order.ownValidator();
       boolean hadStandIn = order.hasStandIn();
+      long[] fieldsBefore = order.fieldsOfNoise();
       if (order.take(row, keyEnd, end) != KeyOrder.Outcome.WINS) {
         return false;
       }
       replaced = winner;
       wasNoise = hadStandIn;
       replacedSent = sentBefore;
+      replacedFields = fieldsBefore;
       winner = new Place(part, line);
       winningValue = null;
       if (appliesTo(part) && PartLayout.stampOf(row, keyEnd, end).hasValue()) {
@@ -281,7 +284,9 @@ public final class DeclaredOrder {
       }
       byte[] standIn = bodies().recordOf(routed, replaced).toArray();
       byte[] record = bodies().recordOf(routed, winner).toArray();
-      return bodies().live.repeats(record, replacedSent, standIn, routed.length(), versions.live());
+      return bodies()
+          .live
+          .repeats(record, replacedSent, replacedFields, standIn, routed.length(), versions.live());
     }
 
     /**

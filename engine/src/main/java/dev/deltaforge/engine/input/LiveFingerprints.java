@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.input;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.batch.FieldHashes;
 import dev.deltaforge.engine.batch.Fingerprints;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
@@ -28,44 +29,53 @@ import java.util.stream.IntStream;
  */
 public final class LiveFingerprints {
   private final InputSchema schema;
+  private final byte[] secret;
   private final Fingerprints fingerprints;
   private final Map<Integer, BodyProjector> byVersion = new HashMap<>();
 
   public LiveFingerprints(InputSchema schema, byte[] secret) {
     this.schema = schema;
+    this.secret = secret;
     fingerprints = new Fingerprints(secret);
   }
 
   /** Returns the first half of the fingerprint that a record's line would get in this version. */
   public long of(RowWriter record, int keyEnd, int version) {
+    return of(record, Partitions.PREFIX, keyEnd, version);
+  }
+
+  /** The same for a row whose key starts elsewhere. */
+  public long of(RowWriter record, int keyStart, int keyEnd, int version) {
     RowWriter body =
         byVersion
             .computeIfAbsent(version, it -> new BodyProjector(schema, it))
             .project(record.bytes(), keyEnd + PartLayout.FINGERPRINT, record.length());
-    return of(record.bytes(), keyEnd, body);
+    return of(record.bytes(), keyStart, keyEnd, body);
   }
 
   /**
    * Returns whether a record repeats a line that was taken for noise before some field was dropped.
-   * Only that line's fingerprint is left, so the record that stands in for it supplies the field.
+   * If that line left only its fingerprint, the record that stands in for it supplies the field.
    *
+   * @param fields the line's {@link FieldHashes}, or none
    * @param live the version whose fields count
    */
-  boolean repeats(byte[] record, long noise, byte[] standIn, int keyEnd, int live) {
+  boolean repeats(byte[] record, long noise, long[] fields, byte[] standIn, int keyEnd, int live) {
     byte[] body = Arrays.copyOfRange(record, keyEnd + PartLayout.FINGERPRINT, record.length);
+    if (new FieldHashes(schema, live, secret).match(fields, body, 0, body.length)) {
+      return true;
+    }
     byte[] other = Arrays.copyOfRange(standIn, keyEnd + PartLayout.FINGERPRINT, standIn.length);
     FieldMixer mixer = new FieldMixer(schema, live);
     return IntStream.rangeClosed(0, schema.number())
         .filter(schema::has)
         .mapToObj(version -> mixer.mix(body, other, version))
         .flatMap(Optional::stream)
-        .anyMatch(mixed -> of(record, keyEnd, mixed) == noise);
+        .anyMatch(mixed -> of(record, Partitions.PREFIX, keyEnd, mixed) == noise);
   }
 
-  private long of(byte[] record, int keyEnd, RowWriter body) {
-    fingerprints
-        .add(record, Partitions.PREFIX, keyEnd)
-        .addCondensed(body.bytes(), 0, body.length());
+  private long of(byte[] record, int keyStart, int keyEnd, RowWriter body) {
+    fingerprints.add(record, keyStart, keyEnd).addCondensed(body.bytes(), 0, body.length());
     return ByteBuffer.wrap(fingerprints.finish()).getLong();
   }
 

@@ -242,7 +242,7 @@ public record InputSchema(
   }
 
   /** Returns the fields of a record type that follow its key. */
-  Shape.Struct bodyOf(Shape.Struct record) {
+  public Shape.Struct bodyOf(Shape.Struct record) {
     return new Shape.Struct(record.fields().subList(keyFields, record.fields().size()));
   }
 

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Only the fields of the live job say whether two records are equal, and whether a line is sound.
@@ -149,14 +148,33 @@ class LiveFieldsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the dropped field was noise too, so nothing is left of its value",
-      withExceptions = AssertionError.class)
   void aQuarantineOutlastsADroppedFieldThatWasNoise() {
     String noise = quarantineNoiseAndDrop("de");
 
     site.submit(noise);
     assertThat(published()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'x':1", "'x':2", "'x':null"})
+  void soDoesItIfThatFieldWasInAList(String first) {
+    String row =
+        "record In(Optional<Integer> x%s) {} record Row(BigDecimal id, String v, List<In> in) {}"
+            + " record Seen(BigDecimal id) {}";
+    String calls = ".readAs(Seen.class, it -> new Seen(it.id()))";
+    String line = "{'id':1.5,'v':'" + "a".repeat(300) + "','in':[{%s,'y':'%s'},{'y':'c'}]}";
+    site.ingest.trustFunctions();
+    site.deployUnchecked(row.formatted(", String y"), calls);
+    site.submit(line.formatted("'x':2", "a"));
+    published();
+    assertThat(site.submit(line.formatted("'x':1", "b")).noise()).isOne();
+    quarantine();
+    site.rereading().deployUnchecked(row.formatted(""), calls);
+    site.build(() -> {});
+
+    site.submit(line.formatted(first, "d"));
+
+    assertThat(published()).hasSize(first.equals("'x':1") ? 0 : 1);
   }
 
   /** Returns the line that was noise. */

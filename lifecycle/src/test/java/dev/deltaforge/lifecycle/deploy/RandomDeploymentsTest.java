@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A deployment leaves no trace. Two stores have one live job, and get the same lines, web archives,
@@ -156,9 +155,6 @@ class RandomDeploymentsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a revisit is listed for refetching only in the store that had deployments",
-      withExceptions = AssertionError.class)
   void aDeploymentLeavesNoTraceInTheListToRefetch() throws IOException {
     aDeploymentLeavesNoTrace(195);
   }

@@ -1,0 +1,130 @@
+package dev.deltaforge.engine.batch;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.schema.BodyFormat.BodyDecoder;
+import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.store.text.ScalarText;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Hashes each field of a record apart, at any depth. So a line whose bytes are gone can still be
+ * compared with another once a field has been dropped. Each hash has 24 bits for the field's path,
+ * and 40 for its values. Part of the store's format. For one thread.
+ */
+public final class FieldHashes {
+  private static final long VALUES = (1L << 40) - 1;
+
+  private final Hasher64 hash;
+  private final BodyDecoder decoder;
+  private final List<Long> paths = new ArrayList<>();
+  private final Node root;
+  private final long[] sums;
+  private final RowWriter fields = new RowWriter();
+  private final RowReader in = new RowReader();
+
+  /** A field, or the elements of one. {@code index} is its place among the paths. */
+  private record Node(int index, Shape shape, List<Node> children) {}
+
+  /** Takes the fields of this schema version. */
+  public FieldHashes(InputSchema schema, int version, byte[] secret) {
+    hash = Hashing.xxh3_64(ByteBuffer.wrap(new Fingerprints(secret).finish()).getLong());
+    Shape.Struct wanted = schema.asOf(version).current();
+    decoder = new BodyDecoder(schema, wanted);
+    root = nodeOf("", schema.bodyOf(wanted));
+    sums = new long[paths.size()];
+  }
+
+  /** Returns the hashes of a stored body, or none if its fingerprint says as much. */
+  public long[] of(byte[] row, int start, int end) {
+    return paths.size() <= 2 ? new long[0] : all(row, start, end);
+  }
+
+  /** Returns whether a stored body has, in these fields, what {@link #of} found in any version. */
+  public boolean match(long[] earlier, byte[] row, int start, int end) {
+    return paths.size() == 1
+        || (earlier.length > 0
+            && Arrays.equals(
+                LongStream.of(earlier).filter(it -> paths.contains(it & ~VALUES)).toArray(),
+                all(row, start, end)));
+  }
+
+  private long[] all(byte[] row, int start, int end) {
+    decoder.decode(row, start, end, fields.truncate(0));
+    Arrays.fill(sums, 0);
+    in.reset(fields.bytes(), 0);
+    add(root, root.shape, 0);
+    // The scales of the key's decimals follow the fields.
+    sums[root.index] += hashOfBytes(in.position(), fields.length());
+    return IntStream.range(0, sums.length)
+        .filter(i -> sums[i] != 0)
+        .mapToLong(i -> paths.get(i) | (sums[i] & VALUES))
+        .sorted()
+        .toArray();
+  }
+
+  private Node nodeOf(String path, Shape shape) {
+    Node node = new Node(paths.size(), shape, new ArrayList<>());
+    paths.add(hash.hashCharsToLong(path) & ~VALUES);
+    Shape plain = shape.plain();
+    if (plain instanceof Shape.Struct struct) {
+      struct.fields().forEach(it -> node.children.add(nodeOf(path + "." + it.name(), it.shape())));
+    } else if (plain instanceof Shape.Many many) {
+      node.children.add(nodeOf(path + "[]", many.element()));
+    } else if (plain instanceof Shape.SetOf set) {
+      node.children.add(nodeOf(path + "[]", set.element()));
+    } else if (plain instanceof Shape.MapOf map) {
+      node.children.add(nodeOf(path + "[]", map.entry()));
+    }
+    return node;
+  }
+
+  /** {@code place} stands for the value's positions in the lists around it. */
+  private void add(Node node, Shape shape, long place) {
+    if (shape instanceof Shape.Maybe maybe) {
+      if (in.readBoolean()) {
+        add(node, maybe.value(), place);
+      }
+    } else if (shape instanceof Shape.Reversed reversed) {
+      in.invert();
+      add(node, reversed.value(), place);
+      in.invert();
+    } else {
+      long value = valueOf(node, shape, place);
+      sums[node.index] += hash.hashLongLongToLong(place, value);
+    }
+  }
+
+  private long valueOf(Node node, Shape shape, long place) {
+    if (shape instanceof Shape.Struct) {
+      node.children.forEach(field -> add(field, field.shape, place));
+    } else if (shape instanceof Shape.Choice choice) {
+      return hash.hashCharsToLong(choice.names().get((int) in.readLong()));
+    } else if (shape == Shape.Scalar.STRING || shape == Shape.Scalar.BYTES) {
+      int start = in.position();
+      shape.skip(in);
+      return hashOfBytes(start, in.position());
+    } else if (shape instanceof Shape.Scalar scalar) {
+      // As text, which stays the same if an int becomes a long or a decimal.
+      return hash.hashCharsToLong(ScalarText.read(scalar, in));
+    } else {
+      Node element = node.children.get(0);
+      for (long i = 0; in.readBoolean(); i++) {
+        add(element, element.shape, hash.hashLongLongToLong(place, i));
+      }
+    }
+    return 0;
+  }
+
+  private long hashOfBytes(int from, int to) {
+    return hash.hashBytesToLong(fields.bytes(), from, to - from);
+  }
+}
