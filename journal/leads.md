@@ -44,14 +44,6 @@ Suspected losses and wrong answers come first.
 - Seen: a retirement that `node` refuses shows only as "not drained yet". On real hosts, `cluster status` does not count other machines' ingest processes.
 - Seen once: a worker exited with 134 at its first upload.
 
-## Large runs on the resident workers
-
-None of these would give a wrong answer.
-
-- Read: a worker that has had no task in a workflow drops the pieces that it was sent after a minute (`Exchange.UNCLAIMED_FOR`). In a longer stage they then have one holder, and come through the leader.
-- Read: an attempt waits a minute for blocks (`Blocks.LONGEST_WAIT`), and its retry starts the leader's patience anew. So a run of over two minutes may fail ten attempts and go to Spark, where it should start again.
-- Read: the later slices of a build go where incremental runs do. `RunSize` allows for a shuffle of three times the input, but the workers keep each piece two or three times, and also the blocks of a failed first try.
-
 ## Limits of the newer parts
 
 - Seen: a server that stops leading keeps its long round's files until their version is published, or [an erasing run](bugs/erasing-spared-an-earlier-terms-compaction.md) comes. Read: its own clean-up spares them even on a full disk, until it restarts.

@@ -69,7 +69,7 @@ In a rehearsal, two large ticks had reached the first reducers when they started
 By reading, pushes that stall are fetched through the leader, a worker's sign of life queues behind those parcels, and hedges send whole inboxes again: 9 to 21 of them, for 28 tasks.
 
 A run now waits for a silent holder for half of the time that it has spent, if that is over 2 s. So a pause of a few seconds no longer loses minutes of work, and a lost zone can cost a long run up to 30 s more.
-**That did not cure the full network,** where the runs still restarted in their first 20 s. The next thing to try is to count a part of a frame as a sign of life. But then a crawling link would hold a run up, so it needs a bound of its own.
+**That did not cure the full network,** where the runs still restarted in their first 20 s. The next thing to try is to count a part of a frame as a sign of life. But then a crawling link would hold a run up, so it needs a bound of its own. [That has since been done](bugs/a-full-network-restarts-a-large-run.md).
 
 ## Not built
 

@@ -2,7 +2,7 @@
 """A large run on the resident workers starts again if its blocks fill the network, though no worker has failed.
 
 Trigger: four workers share 40 Mbit/s, and all records change. The control has no limit.
-Cause, by reading: a worker's sign of life queues behind the blocks that it sends, so the leader thinks it silent.
+Cause: a worker's sign of life queued behind the blocks that it sent, so the leader thought it silent.
 """
 
 import base64

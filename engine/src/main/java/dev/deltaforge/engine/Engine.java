@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -230,11 +231,13 @@ public final class Engine {
   /** Approved batches make a version of their own, so that later ones cannot hold them again. */
   private List<Batch> firstRun(Version head, JobCode job, long upTo) {
     long after = head.inputVersion();
+    var size = new RunSize(store, runner);
+    LongPredicate fits = head.number() == 0 ? size::fitsInFull : size::fits;
     return phases
         .approvedInput(store, head, job)
         .filter(approved -> after < approved && approved <= upTo)
         .map(approved -> store.batches(after, approved))
-        .orElseGet(() -> store.backlog().firstRun(after, upTo, new RunSize(store, runner)::fits));
+        .orElseGet(() -> store.backlog().firstRun(after, upTo, fits));
   }
 
   /**

@@ -21,20 +21,30 @@ public final class RunSize {
     this.runner = runner;
   }
 
-  /** Returns how many bytes the scratch disks alone allow. */
-  private long bytesForScratch() {
-    long least = limits.runBytes(runner.cores()) / MOST_SHRINKING + 1;
-    return Math.max(runner.scratchBytes() / SCRATCH_PER_BYTE, least);
+  /** Returns whether they fit in an incremental run, which is also what a later slice is. */
+  public boolean fits(long rawBytes) {
+    return isTiny(rawBytes) || rawBytes <= bytes();
   }
 
-  public boolean fits(long rawBytes) {
-    return rawBytes <= limits.runBytesPerCore() / MOST_SHRINKING || rawBytes <= bytes();
+  /** Returns whether they fit in one run on the runner for large work. */
+  public boolean fitsInFull(long rawBytes) {
+    return isTiny(rawBytes) || rawBytes <= bytesWith(1);
   }
 
   long bytes() {
     if (bytes == 0) {
-      bytes = Math.min(limits.runBytes(runner.cores()), bytesForScratch());
+      bytes = bytesWith(runner.scratchShare());
     }
     return bytes;
+  }
+
+  private boolean isTiny(long rawBytes) {
+    return rawBytes <= limits.runBytesPerCore() / MOST_SHRINKING;
+  }
+
+  private long bytesWith(double shareOfScratch) {
+    long most = limits.runBytes(runner.cores());
+    long forScratch = (long) (runner.scratchBytes() * shareOfScratch) / SCRATCH_PER_BYTE;
+    return Math.min(most, Math.max(forScratch, most / MOST_SHRINKING + 1));
   }
 }

@@ -105,7 +105,7 @@ public final class SlicedRun {
     long pending = start.batches().stream().mapToLong(Batch::recordBytes).sum();
     long whole = pending + (isFull ? keptBytes(start) : 0);
     RunSize size = new RunSize(start.store(), start.run().runner());
-    long first = size.fits(whole) ? whole : size.bytes();
+    long first = (isFull ? size.fitsInFull(whole) : size.fits(whole)) ? whole : size.bytes();
     return new SliceSizes(whole, first, isFull);
   }
 

@@ -250,6 +250,11 @@ public final class Cancellations {
     }
 
     @Override
+    public double scratchShare() {
+      return runner.scratchShare();
+    }
+
+    @Override
     public int[] readers(List<FilePosition> positions, int shards) {
       return runner.readers(positions, shards);
     }

@@ -64,6 +64,11 @@ public interface Runner extends AutoCloseable {
     return Long.MAX_VALUE;
   }
 
+  /** Returns the share of that room which one copy of a shuffle has, unless the work is large. */
+  default double scratchShare() {
+    return 1;
+  }
+
   /**
    * Returns the shard that should read the piece of a file at each position. The pieces are spread
    * evenly.

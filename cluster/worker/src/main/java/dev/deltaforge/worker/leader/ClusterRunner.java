@@ -160,6 +160,20 @@ public final class ClusterRunner implements Runner {
         : now.listed().stream().mapToLong(Member::scratchBytes).sum();
   }
 
+  /**
+   * Only the pairs' disks take blocks, and a piece lies with its maker, its relay and its reader.
+   */
+  @Override
+  public double scratchShare() {
+    Pairs pairs = placement.view().pairs();
+    if (pairs.shards() == 0) {
+      return large.scratchShare();
+    }
+    long workers = pairs.owners().stream().distinct().count();
+    long copies = Math.min(workers, workers > settings.gridAbove() ? 3 : 2);
+    return Math.min(1, (double) pairs.shards() / cores()) / copies;
+  }
+
   @Override
   public int[] readers(List<FilePosition> positions, int shards) {
     Pairs pairs = placement.view().pairs();

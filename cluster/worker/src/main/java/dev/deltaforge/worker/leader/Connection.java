@@ -57,6 +57,11 @@ public final class Connection implements AutoCloseable {
 
   /** Returns whether the worker shows signs of life. To ask is also to probe it. */
   public synchronized boolean answers() {
+    return keepsUp() || (!link.isClosed() && link.hasHeardAPartWithin(SILENT_AFTER));
+  }
+
+  /** As {@link #answers}, but a parcel that is still coming in does not count. */
+  synchronized boolean keepsUp() {
     long now = System.nanoTime();
     if (link.framesHeard() != framesSeen) {
       framesSeen = link.framesHeard();
@@ -71,6 +76,11 @@ public final class Connection implements AutoCloseable {
     return !link.isClosed()
         && !isDoubted
         && !(owesAnswer && now - sinceNanos > SILENT_AFTER.toNanos());
+  }
+
+  /** Returns for how long it has owed an answer. To ask is also to probe it. */
+  synchronized long owedNanos() {
+    return keepsUp() ? 0 : System.nanoTime() - sinceNanos;
   }
 
   /** As {@link #answers}, but it must not owe an answer. */

@@ -31,6 +31,7 @@ final class Dispatch {
   private final Map<Connection, List<Messages.Order>> orders = new LinkedHashMap<>();
   private final Map<Connection, List<Messages.Delivery>> deliveries = new LinkedHashMap<>();
 
+  private final List<Connection> newcomers = new ArrayList<>();
   private final Map<Connection, Integer> ranks = new HashMap<>();
 
   // Most rounds start nothing, so these are made on demand.
@@ -53,10 +54,10 @@ final class Dispatch {
               .mapToObj(hostOf)
               .map(it -> it.orElse(worker))
               .toList();
-      hosts.forEach(workflow::use);
+      hosts.forEach(this::use);
       grid = new Grid(workflow.crew, hosts);
     }
-    Optional.ofNullable(partner).ifPresent(workflow::use);
+    Optional.ofNullable(partner).ifPresent(this::use);
     return grid.routes(shard, worker, partner);
   }
 
@@ -75,7 +76,7 @@ final class Dispatch {
   }
 
   void add(Try attempt, boolean isRetry) {
-    workflow.use(attempt.worker);
+    use(attempt.worker);
     attempt.worker.standing().began(workflow.id, attempt.number);
     var order =
         new Messages.Order(
@@ -107,6 +108,18 @@ final class Dispatch {
                 it.getKey()
                     .link()
                     .send(new Messages.Launch(workflow.id, work, stage.number(), it.getValue())));
+    // A worker keeps pieces for long only if its leader has begun their workflow there.
+    newcomers.stream()
+        .filter(it -> !orders.containsKey(it))
+        .forEach(
+            it ->
+                it.link().send(new Messages.Launch(workflow.id, work, stage.number(), List.of())));
+  }
+
+  private void use(Connection worker) {
+    if (workflow.use(worker)) {
+      newcomers.add(worker);
+    }
   }
 
   /** Sees to it that an attempt gets its pieces, and returns the attempts that made them. */

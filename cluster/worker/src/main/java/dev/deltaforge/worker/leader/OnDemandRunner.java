@@ -165,6 +165,11 @@ final class OnDemandRunner implements Runner {
   }
 
   @Override
+  public double scratchShare() {
+    return ask(Runner::scratchShare);
+  }
+
+  @Override
   public int[] readers(List<FilePosition> positions, int shards) {
     return ask(runner -> runner.readers(positions, shards));
   }

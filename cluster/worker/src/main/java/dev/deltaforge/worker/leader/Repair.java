@@ -66,13 +66,13 @@ final class Repair {
       progressNanos = System.nanoTime();
       return true;
     } else if (hasAskedAll
-        && awaited.keySet().stream().allMatch(it -> it.answers() && !isQuiet(it))) {
+        && awaited.keySet().stream().allMatch(it -> it.keepsUp() && !isQuiet(it))) {
       return true;
     }
 
     hasAskedAll = true;
     Map<Connection, List<Messages.Tail>> questions = new HashMap<>();
-    boolean isPatient = workflow.isPatientSince(progressNanos);
+    Map<Connection, Boolean> isWorthAWait = new HashMap<>();
     for (Map.Entry<Integer, Lack> entry : bySender.entrySet()) {
       Lack lack = entry.getValue();
       Winner sender = workflow.winners.get(entry.getKey());
@@ -83,7 +83,7 @@ final class Repair {
               .toList();
       Optional<Connection> holder =
           holders.stream().filter(Connection::answers).min(Comparator.comparing(this::isQuiet));
-      if (holder.isEmpty() && (!isPatient || holders.isEmpty())) {
+      if (holders.stream().noneMatch(it -> isWorthAWait.computeIfAbsent(it, this::waitsFor))) {
         holders.forEach(workflow.crew::giveUpOn);
         return false;
       } else if (holder.isEmpty() || awaited.containsKey(holder.get())) {
@@ -118,6 +118,11 @@ final class Repair {
       }
     }
     attempt.worker.link().send(fetched.parcel());
+  }
+
+  private boolean waitsFor(Connection holder) {
+    return workflow.waitsFor(
+        holder, Math.min(holder.owedNanos(), System.nanoTime() - progressNanos));
   }
 
   private boolean isQuiet(Connection holder) {

@@ -28,6 +28,11 @@ public final class WorkerWorkflow implements Workflow {
   /** How often it looks for silent workers, missing pieces and slow tasks. */
   private static final Duration ROUND = Duration.ofMillis(10);
 
+  /**
+   * An attempt that waits for blocks fails after twice this time, and its retry would wait anew.
+   */
+  private static final Duration MOST_PATIENCE = Duration.ofSeconds(30);
+
   private static final Object WAKE_UP = new Object();
 
   final long id = ThreadLocalRandom.current().nextLong();
@@ -128,23 +133,41 @@ public final class WorkerWorkflow implements Workflow {
   }
 
   /**
-   * Returns whether to go on waiting for blocks that only silent workers hold. A full network makes
-   * workers silent too, so a long run waits for half of what it would lose by starting again.
+   * Returns whether to go on waiting for a worker that has owed blocks for so long. It may only
+   * have paused, so a long run waits for half of what it would lose by starting again. And while
+   * other workers' parcels are coming in, the network may be full, which no new start cures.
    */
-  boolean isPatientSince(long nanos) {
-    long patience = Math.max(crew.patience().toNanos(), (nanos - openedNanos) / 2);
-    return System.nanoTime() - nanos < patience;
+  boolean waitsFor(Connection holder, long waitedNanos) {
+    if (waitedNanos <= crew.patience().toNanos()) {
+      return true;
+    } else if (waitedNanos > MOST_PATIENCE.toNanos() || isZoneLost(crew.zoneOf(holder))) {
+      return false;
+    }
+    return waitedNanos < (System.nanoTime() - waitedNanos - openedNanos) / 2
+        || used.stream()
+            .anyMatch(it -> it != holder && it.link().hasHeardAPartWithin(crew.patience()));
+  }
+
+  /** Workers do not pause all at once. */
+  private boolean isZoneLost(String zone) {
+    List<Connection> workers = used.stream().filter(it -> crew.zoneOf(it).equals(zone)).toList();
+    return !zone.isEmpty()
+        && workers.size() > 1
+        && workers.stream()
+            .noneMatch(it -> it.answers() || it.link().hasHeardWithin(crew.patience()));
   }
 
   int nextAttempt() {
     return attempts++;
   }
 
-  /** Notes that a worker will hold something of this workflow's. */
-  void use(Connection worker) {
-    if (used.add(worker)) {
+  /** Notes that a worker will hold something of this workflow's. Returns whether that is news. */
+  boolean use(Connection worker) {
+    boolean isNew = used.add(worker);
+    if (isNew) {
       worker.listen(id, events::add);
     }
+    return isNew;
   }
 
   /** Returns what the attempts of a stage share. */

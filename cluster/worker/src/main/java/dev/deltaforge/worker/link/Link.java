@@ -36,6 +36,9 @@ public final class Link implements AutoCloseable {
   private static final long RAW = 1 << KIND_BITS;
   private static final byte[] NOTHING = {};
 
+  /** A ping may wait behind long frames, so the end that takes those in answers unasked. */
+  private static final Duration BETWEEN_PONGS = Duration.ofMillis(200);
+
   /** Is called by the link's reading thread, and must not wait. */
   public interface Receiver {
     /** Takes a message, or a {@link Question}. */
@@ -101,6 +104,9 @@ public final class Link implements AutoCloseable {
   private final Map<Long, CompletableFuture<Object>> unanswered = new ConcurrentHashMap<>();
   private volatile long framesHeard;
   private volatile long progressNanos = System.nanoTime();
+  private volatile long frameNanos = progressNanos - Duration.ofDays(1).toNanos();
+  private volatile long partNanos = frameNanos;
+  private long pongNanos = progressNanos;
 
   private Link(Socket socket) {
     this.socket = socket;
@@ -146,9 +152,19 @@ public final class Link implements AutoCloseable {
     write(Kind.PING, 0, NOTHING);
   }
 
-  /** Returns a number that changes whenever the other end is heard. */
+  /** Returns a number that changes whenever a whole frame has come. */
   public long framesHeard() {
     return framesHeard;
+  }
+
+  /** Returns whether a frame, or a part of a long one, has come within so much time. */
+  public boolean hasHeardWithin(Duration time) {
+    return System.nanoTime() - frameNanos < time.toNanos() || hasHeardAPartWithin(time);
+  }
+
+  /** Returns whether a long frame has been coming in within so much time. */
+  public boolean hasHeardAPartWithin(Duration time) {
+    return System.nanoTime() - partNanos < time.toNanos();
   }
 
   /** Returns how much has yet to be written. */
@@ -232,7 +248,8 @@ public final class Link implements AutoCloseable {
       Wire open = greeting.make();
       wire.complete(open);
       for (long frames = 1; ; frames++) {
-        Wire.Frame frame = open.read();
+        Wire.Frame frame = open.read(this::hearPart);
+        frameNanos = System.nanoTime();
         framesHeard = frames;
         deliver(frame, receiver);
       }
@@ -242,6 +259,15 @@ public final class Link implements AutoCloseable {
       close();
       failQuestions();
       receiver.closed(this);
+    }
+  }
+
+  private void hearPart() {
+    long now = System.nanoTime();
+    partNanos = now;
+    if (now - pongNanos > BETWEEN_PONGS.toNanos() && unwritten.get() == 0) {
+      pongNanos = now;
+      write(Kind.PONG, 0, NOTHING);
     }
   }
 

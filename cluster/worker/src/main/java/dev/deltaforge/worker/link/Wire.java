@@ -7,6 +7,7 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.StreamCorruptedException;
 import java.net.Socket;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -72,7 +74,7 @@ final class Wire {
     if (!MessageDigest.isEqual(proof(secret, other, own, theirs), in.readNBytes(PROOF_BYTES))) {
       throw new IOException("the other end has another store, or other tokens");
     }
-    String theirRelease = new String(read().bytes(), UTF_8);
+    String theirRelease = new String(read(() -> {}).bytes(), UTF_8);
     if (!Release.fits(theirRelease) || !Release.fits(release)) {
       throw new IOException(
           "the other end runs DeltaForge %s, and this one %s".formatted(theirRelease, release));
@@ -91,16 +93,25 @@ final class Wire {
     out.flush();
   }
 
-  Frame read() throws IOException {
+  /** Runs {@code onPart} whenever a buffer's worth of the frame has come, and more is to come. */
+  Frame read(Runnable onPart) throws IOException {
     int size = in.readInt() & Integer.MAX_VALUE;
     int checksum = in.readInt();
     long tag = in.readLong();
-    byte[] bytes;
-    if (size > USUAL_FRAME_BYTES) {
-      bytes = in.readNBytes(size);
-    } else {
-      bytes = new byte[size];
-      in.readFully(bytes);
+    byte[] bytes = new byte[Math.min(size, USUAL_FRAME_BYTES)];
+    for (int at = 0, told = 0; at < size; ) {
+      if (at - told >= BUFFER_BYTES) {
+        told = at;
+        onPart.run();
+      }
+      if (at == bytes.length) {
+        bytes = Arrays.copyOf(bytes, (int) Math.min(size, 2L * at));
+      }
+      int count = in.read(bytes, at, bytes.length - at);
+      if (count < 0) {
+        throw new EOFException();
+      }
+      at += count;
     }
 
     Frame frame = new Frame(tag, bytes);

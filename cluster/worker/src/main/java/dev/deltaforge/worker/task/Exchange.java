@@ -189,7 +189,8 @@ final class Exchange implements AutoCloseable {
   }
 
   /**
-   * Serves the peers in turn, as fast as each takes parcels, and gives up on one that takes none.
+   * Serves the peers in turn, as fast as each takes parcels. It gives up on one that takes none, if
+   * that one is silent too, or has had twice the time of most. On a full network all are slow.
    *
    * @param pusher the attempt that made the pieces here, or else negative
    */
@@ -197,7 +198,12 @@ final class Exchange implements AutoCloseable {
     byPeer.values().removeIf(Deque::isEmpty);
     Blocks blocks = blocksOf(workflow);
     boolean hasSentAll = true;
+    long startNanos = System.nanoTime();
+    long nanosOfMost = 0;
+    int half = (byPeer.size() + 1) / 2;
     while (!byPeer.isEmpty()) {
+      long nanos = System.nanoTime() - startNanos;
+      nanosOfMost = byPeer.size() > half ? nanos : nanosOfMost;
       boolean hasSent = false;
       for (Map.Entry<Address, Deque<Tail>> peer : byPeer.entrySet()) {
         Link link = linkTo(peer.getKey());
@@ -205,7 +211,8 @@ final class Exchange implements AutoCloseable {
           List<Messages.Part> parts = blocks.pack(peer.getValue());
           link.send(new Messages.Parcel(workflow, parts, peer.getValue().isEmpty() ? pusher : -1));
           hasSent = true;
-        } else if (link.hasWrittenNothingFor(FOR_A_FULL_LINK)) {
+        } else if (link.hasWrittenNothingFor(FOR_A_FULL_LINK)
+            && (nanos > 2 * nanosOfMost || !link.hasHeardWithin(FOR_A_FULL_LINK))) {
           peer.getValue().clear();
           hasSentAll = false;
         }

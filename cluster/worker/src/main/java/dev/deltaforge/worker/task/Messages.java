@@ -67,7 +67,7 @@ public final class Messages {
       Routes<Address> routes)
       implements Serializable {}
 
-  /** Starts attempts, and drops the blocks that were sent to earlier stages. */
+  /** Starts attempts, if any, and drops the blocks that were sent to earlier stages. */
   public record Launch(long channel, Work work, int stage, List<Order> orders)
       implements Addressed {}
 

@@ -3,6 +3,7 @@ package dev.deltaforge.worker.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.slice.RunSize;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.FaultInjection;
 import dev.deltaforge.engine.task.Runner;
@@ -77,8 +78,20 @@ class ClusterRunnerTest {
     }
   }
 
+  @Test
+  void aRunOnThePairsHasOnlyTheirDisksAndKeepsEachBlockTwice() {
+    try (Runner runner = withPairsOn(2, OptionalLong.empty())) {
+      var size = new RunSize(store, runner);
+
+      assertThat(size.fits(4 * GIB)).isTrue();
+      assertThat(size.fits(5 * GIB)).isFalse();
+      assertThat(sparkStarts).hasValue(0);
+    }
+  }
+
   private Runner withPairsOn(int workers, OptionalLong bytesAShard) {
-    List<Member> members = machines.stream().map(Machine::member).toList();
+    List<Member> members =
+        machines.stream().map(it -> new Member(it.member().address(), "", 1, 16 * GIB)).toList();
     return new ClusterRunner(
         () -> members,
         WorkerPool.ofNewWorkers(Machine.SECRET),

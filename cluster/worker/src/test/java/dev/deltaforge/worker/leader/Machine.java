@@ -37,6 +37,7 @@ final class Machine implements AutoCloseable {
   private volatile LinkListener listener;
   private volatile boolean isFrozen;
   private volatile boolean refuses;
+  private volatile long nanosPerByte;
 
   Machine(Path folder, String name) throws IOException {
     Path scratch = Files.createDirectories(folder.resolve(name));
@@ -66,6 +67,15 @@ final class Machine implements AutoCloseable {
 
   void freeze(boolean frozen) {
     isFrozen = frozen;
+  }
+
+  /** Limits each connection that is made to it, each way. */
+  void slowTo(int bytesPerSecond) {
+    nanosPerByte = 1_000_000_000 / bytesPerSecond;
+  }
+
+  boolean holdsAWorkflow() {
+    return !worker.isIdle();
   }
 
   /** It then has no room for blocks beyond its memory. */
@@ -131,6 +141,7 @@ final class Machine implements AutoCloseable {
               while (isFrozen && !proxy.isClosed()) {
                 LockSupport.parkNanos(5_000_000);
               }
+              LockSupport.parkNanos(count * nanosPerByte);
               to.getOutputStream().write(bytes, 0, count);
               carried.addAndGet(count);
             }

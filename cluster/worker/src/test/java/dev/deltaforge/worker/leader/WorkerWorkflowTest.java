@@ -178,6 +178,95 @@ class WorkerWorkflowTest {
   }
 
   @Test
+  void holdersWhoseParcelsAllTakeLongAreWaitedFor() {
+    sendToTheOtherPair(/* senders= */ 2, /* blocks= */ 1);
+    machines.forEach(Machine::refuseNewLinks);
+    try (Workflow workflow = open()) {
+      long sent = run(workflow, 0, 0);
+      machines.subList(0, 2).forEach(it -> it.slowTo(120_000));
+
+      run(workflow, 1, sent);
+    }
+  }
+
+  @Test
+  void aLoneHolderOnACrawlingLinkIsNot() {
+    sendToTheOtherPair(/* senders= */ 1, /* blocks= */ 20);
+    machines.forEach(Machine::refuseNewLinks);
+    try (var workflow = (WorkerWorkflow) open()) {
+      long sent = run(workflow, 0, 0);
+      machines.stream()
+          .filter(it -> it.member().address().equals(makerOf(workflow, 0).address()))
+          .forEach(it -> it.slowTo(30_000));
+
+      assertThatThrownBy(() -> run(workflow, 1, sent)).isInstanceOf(LostBlockException.class);
+    }
+  }
+
+  @Test
+  void aLongRunGivesUpOnASilentHolderBeforeItsReaderDoes() {
+    try (var workflow = (WorkerWorkflow) open()) {
+      workflow.openedNanos -= Duration.ofHours(1).toNanos();
+      Connection holder = pool.to(members.get(0).address());
+
+      assertThat(workflow.waitsFor(holder, Duration.ofSeconds(25).toNanos())).isTrue();
+      assertThat(workflow.waitsFor(holder, Duration.ofSeconds(45).toNanos())).isFalse();
+    }
+  }
+
+  @Test
+  void aLongRunDoesNotWaitForAWholeZone() throws IOException {
+    growTo(6);
+    spreadOverThreeZones();
+    try (var workflow = (WorkerWorkflow) open()) {
+      workflow.openedNanos -= Duration.ofHours(1).toNanos();
+      run(workflow, 0, 0);
+      Connection holder = pool.to(members.get(0).address());
+      long waited = Duration.ofSeconds(5).toNanos();
+
+      machines.get(0).freeze(true);
+      awaitThat(() -> !holder.answers() && workflow.waitsFor(holder, waited));
+      machines.get(3).freeze(true);
+      awaitThat(() -> !workflow.waitsFor(holder, waited));
+    }
+  }
+
+  @Test
+  void aWorkerWithoutATaskIsToldToKeepItsPieces() {
+    try (Workflow workflow = open()) {
+      workflow.run(new Stage<>(0, "one task", List.of(1), List.of(new Adder(0, 0, false))));
+
+      awaitThat(() -> machines.stream().allMatch(Machine::holdsAWorkflow));
+    }
+    awaitThat(() -> machines.stream().noneMatch(Machine::holdsAWorkflow));
+  }
+
+  private void sendToTheOtherPair(int senders, int blocks) {
+    awaitWorkers();
+    during =
+        (task, context) -> {
+          for (int n = 0; n < blocks && task.stage() == 0 && task.shard() < senders; n++) {
+            context.send(1, (task.shard() + 2) % shards, new byte[500_000]);
+          }
+        };
+  }
+
+  private static Connection makerOf(WorkerWorkflow workflow, int shard) {
+    return workflow.winners.values().stream()
+        .filter(it -> it.shard() == shard)
+        .findAny()
+        .orElseThrow()
+        .maker();
+  }
+
+  private void spreadOverThreeZones() {
+    members =
+        IntStream.range(0, shards)
+            .mapToObj(n -> new Member(members.get(n).address(), "zone-" + n % 3, 1, 0))
+            .toList();
+  }
+
+  @Test
   void aSlowTaskIsHedged() {
     CompletableFuture<Void> end = new CompletableFuture<>();
     during =
@@ -707,10 +796,7 @@ class WorkerWorkflowTest {
   @Test
   void aGridOutlastsTheLossOfAZone() throws IOException {
     growTo(18);
-    members =
-        IntStream.range(0, shards)
-            .mapToObj(n -> new Member(members.get(n).address(), "zone-" + n % 3, 1, 0))
-            .toList();
+    spreadOverThreeZones();
     try (Workflow workflow = open()) {
       long sent = run(workflow, 0, 0);
       awaitPushes();

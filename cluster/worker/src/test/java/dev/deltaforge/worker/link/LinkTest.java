@@ -93,6 +93,19 @@ class LinkTest {
   }
 
   @Test
+  void anEndThatTakesInALongFrameSaysSo() throws Exception {
+    try (Socket socket = new Socket(HOST, listener.port())) {
+      var unused = new Wire(socket, SECRET, Wire.Role.CALLER, Release.OWN);
+      socket.getOutputStream().write(ByteBuffer.allocate(16).putInt(1 << 30).array());
+
+      while (socket.getInputStream().available() == 0) {
+        socket.getOutputStream().write(new byte[20_000]);
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  @Test
   void aDamagedFrameClosesTheLink() throws Exception {
     try (Socket socket = new Socket(HOST, listener.port())) {
       var unused = new Wire(socket, SECRET, Wire.Role.CALLER, Release.OWN);
