@@ -29,12 +29,12 @@ public final class CountedFailovers<T> extends ConfiguredFailoverProxyProvider<T
   @Override
   public synchronized ProxyInfo<T> getProxy() {
     ProxyInfo<T> plain = super.getProxy();
-    return plain.proxy instanceof ClientProtocol nameNode
-        ? new ProxyInfo<>(
-            getInterface()
-                .cast(JournalledBlocks.before(HINT.before(nameNode, plain.proxyInfo, this::named))),
-            plain.proxyInfo)
-        : plain;
+    if (!(plain.proxy instanceof ClientProtocol nameNode)) {
+      return plain;
+    }
+    String name = plain.proxyInfo;
+    ClientProtocol hinted = HINT.before(NameNodeGate.before(nameNode, name), name, this::named);
+    return new ProxyInfo<>(getInterface().cast(JournalledBlocks.before(hinted)), name);
   }
 
   private synchronized Optional<ClientProtocol> named(String name) {

@@ -9,15 +9,24 @@ import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ClientNamenodeProtocol;
 import org.apache.hadoop.hdfs.protocolPB.ClientNamenodeProtocolPB;
 import org.apache.hadoop.hdfs.protocolPB.ClientNamenodeProtocolServerSideTranslatorPB;
 import org.apache.hadoop.ipc.ProtobufRpcEngine2;
 import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.net.StandardSocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -105,6 +114,50 @@ class FailoverSettingsIT {
 
       frozen.setSoTimeout(1);
       assertThatThrownBy(frozen::accept).isInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @Test
+  void callsShareOneFailureToConnectToASilentNameNode() throws Exception {
+    int calls = 20;
+    ExecutorService callers = Executors.newFixedThreadPool(calls);
+    // Once its backlog is full, a port ignores further connections.
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var first = new Socket(silent.getInetAddress(), silent.getLocalPort());
+        var second = new Socket(silent.getInetAddress(), silent.getLocalPort())) {
+      assertThat(List.of(first, second)).allMatch(Socket::isConnected);
+      Configuration settings = new Configuration(hdfs.client);
+      int active = hdfs.cluster.getNameNode(0).isActiveState() ? 0 : 1;
+      settings.set(
+          "dfs.namenode.rpc-address.mini.n1",
+          settings.get("dfs.namenode.rpc-address.mini.n" + active));
+      settings.set("dfs.namenode.rpc-address.mini.n0", "127.0.0.1:" + silent.getLocalPort());
+      settings.set("dfs.client.failover.random.order", "false");
+      settings.set("ipc.client.connect.timeout", "1000");
+      settings.set("hadoop.rpc.socket.factory.class.default", CountedSockets.class.getName());
+
+      try (Storage storage = new HdfsStorage("hdfs://mini/store", settings)) {
+        storage.follow("");
+        Callable<Boolean> call = () -> storage.list("logs").isEmpty();
+        for (Future<Boolean> answer : callers.invokeAll(Collections.nCopies(calls, call))) {
+          assertThat(answer).succeedsWithin(Duration.ZERO);
+        }
+      }
+
+      assertThat(CountedSockets.COUNT).hasValueBetween(2, calls / 4);
+    } finally {
+      callers.shutdown();
+    }
+  }
+
+  /** Hadoop makes it by reflection. */
+  public static final class CountedSockets extends StandardSocketFactory {
+    static final AtomicInteger COUNT = new AtomicInteger();
+
+    @Override
+    public Socket createSocket() throws IOException {
+      COUNT.incrementAndGet();
+      return super.createSocket();
     }
   }
 
