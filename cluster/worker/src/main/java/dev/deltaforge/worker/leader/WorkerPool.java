@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** One leader's connections to a cluster's workers. Thread-safe. */
 public final class WorkerPool implements AutoCloseable {
@@ -31,7 +32,7 @@ public final class WorkerPool implements AutoCloseable {
   /** Each executor has a new address. */
   private static final int MOST_REMEMBERED = 1000;
 
-  private record Dialled(Connection connection, long nanos) {}
+  private record Dialled(Connection connection, long nanos, boolean isFirst) {}
 
   private final byte[] secret;
   private final long term;
@@ -149,7 +150,8 @@ public final class WorkerPool implements AutoCloseable {
 
       @Override
       public String fate(Connection lost) {
-        return "See the log of the worker at %s.".formatted(lost.address());
+        return "Its link ended (%s). See the log of the worker at %s."
+            .formatted(lost.link().ending(), lost.address());
       }
 
       @Override
@@ -181,8 +183,13 @@ public final class WorkerPool implements AutoCloseable {
   private synchronized Connection dial(Address worker) {
     Dialled known = byAddress.get(worker);
     if (known == null || isDue(known)) {
+      if (known != null && (known.isFirst || known.connection.link().framesHeard() > 0)) {
+        LoggerFactory.getLogger(WorkerPool.class)
+            .info(
+                "The link to the worker at {} ended: {}", worker, known.connection.link().ending());
+      }
       var connection = new Connection(worker, secret, term, /* isDoubted= */ known != null);
-      known = new Dialled(connection, System.nanoTime());
+      known = new Dialled(connection, System.nanoTime(), /* isFirst= */ known == null);
       byAddress.put(worker, known);
     }
     if (isClosed) {

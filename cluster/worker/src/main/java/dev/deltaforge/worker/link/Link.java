@@ -107,6 +107,7 @@ public final class Link implements AutoCloseable {
   private volatile long frameNanos = progressNanos - Duration.ofDays(1).toNanos();
   private volatile long partNanos = frameNanos;
   private long pongNanos = progressNanos;
+  private volatile String ending = "this end closed it";
 
   private Link(Socket socket) {
     this.socket = socket;
@@ -184,6 +185,11 @@ public final class Link implements AutoCloseable {
 
   public boolean isClosed() {
     return socket.isClosed();
+  }
+
+  /** Returns why it is closed. */
+  public String ending() {
+    return ending;
   }
 
   /** Drops what has not been written yet. */
@@ -295,8 +301,14 @@ public final class Link implements AutoCloseable {
   }
 
   private void fail(Throwable cause) {
+    if (!isClosed()) {
+      ending = cause instanceof EOFException ? "the other end closed it" : cause.toString();
+    }
     boolean isUsual =
-        isClosed() || cause instanceof EOFException || cause instanceof SocketException;
+        isClosed()
+            || !socket.isConnected()
+            || cause instanceof EOFException
+            || cause instanceof SocketException;
     close();
     if (!isUsual) {
       LOG.warn("The link with {} is closed: {}", socket.getRemoteSocketAddress(), cause.toString());

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs tasks for whichever leaders connect. It holds only copies and decides nothing, so it may end
@@ -127,7 +128,11 @@ public final class Worker implements AutoCloseable {
 
     @Override
     public void closed(Link link) {
-      termsOfLeaders.remove(link);
+      Long term = termsOfLeaders.remove(link);
+      if (!workflows.isEmpty() && term != null && term > 0) {
+        LoggerFactory.getLogger(Worker.class)
+            .warn("The link to the leader of term {} ended amid its work: {}", term, link.ending());
+      }
       List.copyOf(workflows.keySet()).forEach(id -> end(id, link));
     }
 
