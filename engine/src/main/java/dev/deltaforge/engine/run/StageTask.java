@@ -185,9 +185,9 @@ record StageTask(
   private List<String> filesToCome(
       Plan plan, TaskFiles files, Set<String> deferred, TaskContext context) {
     if (plan.roleOf(stage) == Operator.Role.FINDS_KEYS && !context.inbox().isEmpty()) {
-      return List.of(files.inputPath(), files.statePaths().get(0));
+      return List.of(files.newInputPath(), files.newStatePaths().get(0));
     }
-    return deferred.stream().anyMatch(Folders::isDerived) ? files.statePaths() : List.of();
+    return deferred.stream().anyMatch(Folders::isDerived) ? files.newStatePaths() : List.of();
   }
 
   /**

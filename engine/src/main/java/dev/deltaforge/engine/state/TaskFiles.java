@@ -29,6 +29,7 @@ public final class TaskFiles implements AutoCloseable {
 
   private final FileIO files;
   private final Destination destination;
+  private final int shard;
   private final String name;
   private final long segmentBytes;
   private final List<SegmentFile> further = new ArrayList<>();
@@ -53,22 +54,29 @@ public final class TaskFiles implements AutoCloseable {
     this.segmentBytes = segmentBytes;
     this.files = files;
     this.destination = destination;
-    this.name = shard + "-" + UUID.randomUUID().toString().replace("-", "");
+    this.shard = shard;
+    name = newName();
   }
 
   public boolean isDryRun() {
     return destination.isDryRun();
   }
 
-  /** Returns the path that this attempt's file of kept input has, unless it takes another. */
-  public String inputPath() {
-    return destination.inputFolder() + "/" + name + ".seg";
+  private String newName() {
+    return shard + "-" + UUID.randomUUID().toString().replace("-", "");
   }
 
-  /** As {@link #inputPath}, for the files of derived state. */
-  public List<String> statePaths() {
+  /**
+   * Returns a path for a later attempt's file of kept input. No file has it, not even this one's.
+   */
+  public String newInputPath() {
+    return destination.inputFolder() + "/" + newName() + ".seg";
+  }
+
+  /** As {@link #newInputPath}, for the files of derived state. */
+  public List<String> newStatePaths() {
     return (destination.separatesTables() ? Stream.of("", TABLES) : Stream.of(""))
-        .map(prefix -> destination.stateFolder() + "/" + prefix + name + ".seg")
+        .map(prefix -> destination.stateFolder() + "/" + prefix + newName() + ".seg")
         .toList();
   }
 

@@ -27,6 +27,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -43,6 +44,12 @@ class DeferredWritesTest {
 
   /** What the attempts that save deferred files see of earlier ones, if not the same. */
   private volatile EarlyFiles elsewhere;
+
+  /** If it is set, each attempt is the first in its process, and opens files ahead here. */
+  private volatile FileIO opensAhead;
+
+  /** They name the attempts' files. */
+  private final List<Object> results = new CopyOnWriteArrayList<>();
 
   private volatile boolean failsSaves;
   private Store store;
@@ -134,6 +141,25 @@ class DeferredWritesTest {
     assertThat(store.state(report.version()).files()).anyMatch(it -> it.endsWith("-copy.seg"));
   }
 
+  @Test
+  void noAttemptOpensAFileAheadUnderANameThatItHasUsed() {
+    List<String> opened = new CopyOnWriteArrayList<>();
+    InvocationHandler notes =
+        (proxy, method, arguments) -> {
+          opened.add((String) arguments[0]);
+          return Optional.empty();
+        };
+    opensAhead =
+        (FileIO)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {FileIO.class}, notes);
+
+    driver.run(Mode.INCREMENTAL);
+
+    assertThat(opened).anyMatch(Folders::isDerived).noneMatch(results.toString()::contains);
+    opensAhead = null;
+  }
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ARRIVES")
   void theAuditRefusesARunWhoseDeferredWrite(Fate planted) {
@@ -155,15 +181,23 @@ class DeferredWritesTest {
     TaskContext own = new InterceptingRunner.Context(context, inbox, true);
     boolean hasMoved = elsewhere != null && inbox.stream().anyMatch(DeferredWrites::isFile);
     boolean fails = failsSaves && inbox.stream().noneMatch(DeferredWrites::isFile);
+    Optional<EarlyFiles> early =
+        Optional.ofNullable(opensAhead)
+            .map(EarlyFiles::new)
+            .or(() -> hasMoved ? Optional.of(elsewhere) : context.earlyFiles());
     InvocationHandler withEarlyFiles =
         (proxy, method, arguments) ->
             switch (method.getName()) {
-              case "earlyFiles" -> hasMoved ? Optional.of(elsewhere) : context.earlyFiles();
+              case "earlyFiles" -> early;
               case "files" -> fails ? new ReadOnly(own.files()) : own.files();
               default -> method.invoke(own, arguments);
             };
     Class<?>[] types = {TaskContext.class};
-    return task.run(
-        (TaskContext) Proxy.newProxyInstance(getClass().getClassLoader(), types, withEarlyFiles));
+    R result =
+        task.run(
+            (TaskContext)
+                Proxy.newProxyInstance(getClass().getClassLoader(), types, withEarlyFiles));
+    results.add(result);
+    return result;
   }
 }
