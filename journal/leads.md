@@ -9,7 +9,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 - A writer that loses twelve races, the last two in tries of 100 s, and is then killed holds up other writers for 305 s. They cannot tell it from one that is paused for that long, which would starve.
 - Seen: since the first holds on uploads end after 5 s, a producer four times as fast as the maps, with poison in each batch, delayed the next version by 73 to 184 s, against 16 to 19 s. No test has a run place the renewed hold.
-- Seen: the runbook's way to an older version's quarantined records fails if the backup's newer job cannot process that version. No test shows that an explicit `--keep` overrides the hold on a restored store, though it does.
 - Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
 - Read: only a later list deletes the lists in `refetch/`. A day's lists share a folder, which HDFS limits to a million names.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
@@ -21,8 +20,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: if the live job and a build share a map with `concurrency(1)`, ticks wait for the build's whole task. A stopped `RetryingCaller` may make one call without a permit.
 - Read: an expired topic of several partitions, which another partitioner than Java's wrote, asks for consent before its first read.
 - Read: a delete before an incremental snapshot still stops a Debezium source, if the events have no schema or the old row no nullable value.
-- Read: a revoked restore can leave a stale `.next-logs`.
-- Seen: if the old job fails on a pending batch, `run` switches to a new job that fails on it too. With `--on-poison quarantine`, the old job quarantines the record that a waiting fix could read.
 - Read: a task that runs alone after a caught lack of memory waits only 10 s for the job's stray threads.
 - Read: this release's `cancel` first asks for a route that a server of 0.4.0 lacks.
 - Read: a source's snapshot has no `--reset-order`, so a table whose order column changes between times and numbers may stop it for good.
@@ -32,12 +29,9 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 Suspected losses and wrong answers come first.
 
-- Seen: if a salvage has a source's later batch but not an earlier one, and the later file is deleted, the replay stops. `--confirm missing` then leaves the earlier values, though the salvage has the later ones.
-- Read: a salvage's replay step fails if the source was removed after its lost batch.
 - Read: `include.unknown.datatypes=true` adds columns to a table's events. A declared column after one then stops a Debezium source as if it had been added again.
 - Read: a tie of files stops a source even if a later file of that batch replaces the key. A PostgreSQL table that gets a comment before its first step under this release still stops the sink.
 - Read: an outside commit just after the decision of an Iceberg sink's step costs that table its tag.
-- Read: an approved hold with a poison record waits behind a later hold. After ten deployments, a dropped input cannot be exported.
 - Read: refusals and pending bytes have no budget, and the list of an old table's segments grows with the kept versions.
 - Read: a snapshot of more keys than a sixteenth of the heap holds can starve beside refetches.
 - Seen: a user's sort order stops the Iceberg sink once its column is retyped. A closed OpenSearch index makes reloads fail.
@@ -46,8 +40,6 @@ Suspected losses and wrong answers come first.
 
 ## Limits of the newer parts
 
-- Seen: a server that stops leading keeps its long round's files until their version is published, or [an erasing run](bugs/erasing-spared-an-earlier-terms-compaction.md) comes. Read: its own clean-up spares them even on a full disk, until it restarts.
-- Read: if one process erases while another's long round still writes kept input, later files of that round can outlast the erasing steps.
 - Read: on HDFS each file that is opened ahead reserves a whole block on its DataNodes, so a nearly full disk may refuse writes sooner.
 - Read: a repeated batch can be told that it is a duplicate before its entry has a witness. That matters only if the entry's file is then lost.
 - Seen: `batches` does not name a source's files, so finding the version to roll back to takes guessing. `source add` accepts a missing folder without a warning.
@@ -65,7 +57,6 @@ Suspected losses and wrong answers come first.
 
 ## Jobs
 
-- Read: a `define` that fails for a moment on one executor ends a deployment.
 - Read: on Spark, a speculation's loser that is stopped inside the job's code makes a calling task beside it drop its answers, which are then paid for twice. One answer counts.
 - Read: a class that is being initialized while one call of the JDK [exhausts the heap](hostile-records.md#an-error-that-strikes-another-thread) stays unusable until the server restarts.
 
@@ -73,7 +64,6 @@ Suspected losses and wrong answers come first.
 
 - Seen once, on a crowded machine: the script `a-cluster-that-has-lost-accepted-input-is-healthy` failed, with 7 missing blocks and a healthy status. It asks the status before `fsck`, so the NameNode may not have known yet.
 - Seen once, on a crowded machine: a ninth executor died in `a-killing-record-is-never-quarantined-if-pods-start-slowly`, so a count of deaths was lost.
-- Read: a late cancellation that spares a later deployment may restart its build. A late `deploy` that is repeated from a jar of another name never counts as repeated.
 - Seen: with clocks days apart, staged receipts keep getting 503.
 - Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).
@@ -99,6 +89,7 @@ YARN and a real Spark installation under faults; an upgrade on YARN; a rolling u
 - A storage whose clock is ahead, such as a NameNode's, stretches a pin by as much: with a lead of 30 days, a pin of 30 minutes still held after an hour. The holder cannot tell that from its own clock being slow.
   To judge pins by the storage's clock alone would end them early when that clock jumps ahead, so we keep versions too long instead.
 - By reading only: a copy that `distcp -update` writes over its original uses version numbers again if another machine or user publishes next. Those versions have other ids, so `changes` refuses a follower of the earlier history.
+- An expired version's quarantined records can be read only by a rollback on a backup that has it, and so by a job that can process that version. `export --input` leaves them out, and says so. To read them by version would be a new feature.
 
 [Restores that compared only ids, a second restore, and a cancelled job that went live](catching-up.md) all showed, and are fixed. So are [three gaps around failovers and speculation](unseen-failovers.md).
 
@@ -123,3 +114,8 @@ YARN and a real Spark installation under faults; an upgrade on YARN; a rolling u
 - By reading only: on HDFS, an older backup that is renamed onto a deleted store's name, and then renamed again, is refused because of the dead store's claim. The claims are the same if the replaced store itself comes back, which must be refused. The message names the way out, a `backup` to a new name.
 - By reading only: a backup of a store in an earlier format only warns of damage to an older version's input. It cannot be told from a restore, which [must go on](bugs/an-earlier-releases-backup-is-refused-by-the-restore.md), and a read of that input fails in the copy as in its source.
 - By reading only: a Kafka source's hashes of keys and rows outlast an erasure. They quote nothing, but can confirm a guess, as can the content hash in each batch's receipt. A salt would lie in the same store. [The list of what stays](../docs/operations/security.md#erasing-data) now has them.
+- If the old job fails on a pending batch, `run` switches to a new job that may fail on it too. That is the outcome of a batch that comes just after the cutover, and the batch stays pending. To fail the deployment instead would keep a job that cannot publish either.
+  Likewise a record that the old job quarantines beside a waiting fix is as one from just before that deployment, and `release` gives it to the fix.
+- By reading only: an approved hold with a poison record waits behind a later hold. Its quarantine can only follow the later batches in the log, and a version is a start of the log. Approving that hold, or a rollback, frees both.
+- A rollback beside a writer that never pauses gets in as any batch does (`SlowWriterTest`).
+- By reading only: a late `deploy` from a jar of another name was never counted as repeated on a restored store. A restore now copies deployments, and counts no repeats.

@@ -10,4 +10,4 @@
 
 **Test.** `SpoolTest`, `TemporaryCopyTest` and `SettingsTest`, one method each.
 
-**Cost.** Without the cache, runs read the store again for each lookup that the memory does not hold. That was not timed. An ingest process reads no settings of Spark's, so the uploads that it spools stay plain, in files without a name.
+**Cost.** Without the cache, runs read the store again for each lookup that the memory does not hold. That was not timed. Ingest processes [came later](an-ingest-process-spools-uploads-in-the-clear.md).

@@ -2,7 +2,14 @@ package dev.deltaforge.cli;
 
 import static dev.deltaforge.cli.Cli.json;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.deltaforge.lifecycle.deploy.Deployments;
+import dev.deltaforge.lifecycle.deploy.Jobs;
+import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
+import dev.deltaforge.server.service.LocalService;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,5 +60,37 @@ class DroppedInputTest {
                 .findValue("rows")
                 .asLong())
         .isOne();
+  }
+
+  @Test
+  void andOnceTheStoreHasForgottenItsJob() throws IOException {
+    json("run", book.store);
+    for (int i = 0; i < 12; i++) {
+      json("deploy", book.store, "--jar", book.jar);
+    }
+    assertThat(json("deployments", book.store).toString()).doesNotContain("\"number\":1,");
+
+    json("export", book.store, "--input=notes", "--confirm", "--out", folder.resolve("out"));
+
+    assertThat(Folders.files(folder.resolve("out")))
+        .anySatisfy(it -> assertThat(it).content().contains("red hen"));
+  }
+
+  @Test
+  void aLateCancellationLeavesALaterPreviewItsRows() throws IOException {
+    json("deploy", book.store, "--jar", book.jar, "--hold", "--wait");
+
+    try (Store store = Store.open(Storage.at(book.store.toString()));
+        var service =
+            new LocalService(store, () -> Jobs.current(store), () -> null, PoisonPolicy.FAIL)) {
+      assertThat(service.cancelDeployment(2)).isFalse();
+    }
+    json("submit", book.store, "--input=notes", book.batch("d", "elk"));
+    json("run", book.store);
+    json("clean", book.store);
+
+    try (Store store = Store.open(Storage.at(book.store.toString()))) {
+      assertThatCode(new Deployments(store)::candidate).doesNotThrowAnyException();
+    }
   }
 }

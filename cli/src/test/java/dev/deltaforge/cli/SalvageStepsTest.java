@@ -1,6 +1,7 @@
 package dev.deltaforge.cli;
 
 import static dev.deltaforge.cli.Cli.json;
+import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A salvage of a store whose sources and deployments have moved on since its backup. */
 class SalvageStepsTest extends SourceCase {
@@ -119,6 +122,101 @@ class SalvageStepsTest extends SourceCase {
 
     assertThat(published(restored)).isEqualTo("a=1 b=5 c=1");
     assertThat(synced(restored)).isEqualTo("a=1 b=5 c=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostBatchUndoesNoLaterOneWhoseFileIsGone(boolean hasNewFile) throws IOException {
+    loseABatch();
+    arrive("3.jsonl", "b=2 c=2");
+    sync(store).succeeded();
+    Files.delete(drop.resolve("3.jsonl"));
+    if (hasNewFile) {
+      arrive("4.jsonl", "c=3");
+    }
+
+    assertThat(follow(salvageSteps(), task -> {}, MISSING)).isEmpty();
+
+    assertThat(synced(restored)).isEqualTo(hasNewFile ? "a=1 b=2 c=3" : "a=1 b=2 c=2");
+  }
+
+  @Test
+  void aSourceThatWasRemovedIsNotReplayedUnasked() throws IOException {
+    loseABatch();
+    json("source", "remove", store, "in");
+
+    List<String> tasks =
+        salvageWithoutUploads(
+            task -> {
+              if (task.contains("a change to the connector")) {
+                json("source", "remove", restored, "in");
+              }
+            });
+
+    assertThat(tasks).anyMatch(it -> it.contains("add it again") && it.contains("--replay"));
+    json("source", "add", restored, "in", "--from", drop);
+    assertThat(synced(restored, "--replay", OVERWRITE)).isEqualTo("a=1 b=1 c=1");
+  }
+
+  @Test
+  void aRepeatOfABatchAmongTheRecordsCountsOnce() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    json("submit", store, file("b=1"), "--id=first");
+    publish(store, "b=2");
+
+    salvage(task -> {});
+
+    for (int i = 0; i < 2; i++) {
+      assertThat(json("submit", restored, file("b=1"), "--id=first").get("duplicate").asBoolean())
+          .isTrue();
+      run("submit", restored, file("b=3"), "--id=first").failed(2, "first");
+      assertThat(published(restored)).isEqualTo("a=1 b=2");
+      // So the ids are archived.
+      for (int batch = 0; i == 0 && batch < 35; batch++) {
+        json("submit", restored, file("a=1"));
+      }
+      json("run", restored);
+      json("clean", restored, "--keep", 1, "--keep-for", 0);
+    }
+  }
+
+  @Test
+  void withoutTheStepsItIsAccepted() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    json("submit", store, file("b=1"), "--id=first");
+    json("run", store);
+    json("submit", store, file("lost=1"));
+    loseUploads();
+    salvageSteps();
+
+    json("submit", restored, file("b=1"), "--id=first");
+
+    assertThat(published(restored)).isEqualTo("a=1 b=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theStepsEndWithAVersionNewerThanTheOldStores(boolean hasBatch) throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    if (hasBatch) {
+      json("submit", store, file("b=1"));
+    }
+    long seen = json("run", store, "--mode=full").get("version").asLong();
+
+    salvage(task -> {});
+
+    assertThat(json("status", restored).get("version").asLong()).isGreaterThan(seen);
+  }
+
+  private void loseABatch() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    arrive("2.jsonl", "b=1 c=1");
+    sync(store).succeeded();
+    loseUploads();
   }
 
   @Test
@@ -303,20 +401,33 @@ class SalvageStepsTest extends SourceCase {
   }
 
   private List<String> salvageWithoutUploads(Consumer<String> doTask) throws IOException {
+    loseUploads();
+    return follow(salvageSteps(), doTask);
+  }
+
+  private void loseUploads() throws IOException {
     for (Path upload : Folders.files(store.resolve("uploads"))) {
       Files.delete(upload);
     }
+  }
+
+  private JsonNode salvageSteps() {
     Path out = folder.resolve("out");
+    return json(
+            "restore", backup, restored, "--catch-up-from", store, "--take-over", "--salvage", out)
+        .at("/resend/steps");
+  }
+
+  private List<String> follow(JsonNode steps, Consumer<String> doTask, String... forReplay) {
     List<String> tasks = new ArrayList<>();
-    for (JsonNode step :
-        json("restore", backup, restored, "--catch-up-from", store, "--take-over", "--salvage", out)
-            .at("/resend/steps")) {
+    for (JsonNode step : steps) {
       if (step.has("task")) {
         tasks.add(step.get("task").asText());
         doTask.accept(step.get("task").asText());
       } else {
         List<String> words = new ArrayList<>();
         step.get("command").forEach(it -> words.add(it.asText()));
+        words.addAll(words.contains("--replay") ? List.of(forReplay) : List.of());
         Cli.run(words.toArray()).succeeded();
       }
     }

@@ -97,6 +97,11 @@ public final class Engine {
     longRounds.enable();
   }
 
+  /** Deletes what was compacted for a later version. For a process that stops making runs. */
+  public void dropLongRound() {
+    longRounds.drop();
+  }
+
   /** As {@link #run(JobSource, Mode, Progress)}, with one job and without progress reports. */
   public RunReport run(JobCode job, Mode mode) {
     return run(() -> job, mode, Progress.IGNORED);

@@ -143,6 +143,12 @@ public final class LongRounds {
     return round == ended;
   }
 
+  private synchronized void giveUp(Round ended) {
+    if (round == ended) {
+      round = null;
+    }
+  }
+
   private synchronized void fail(Round ended, Throwable failure) {
     if (round == ended) {
       round = null;
@@ -182,7 +188,12 @@ public final class LongRounds {
       try {
         var destination = new Destination(draft.inputFolder(), draft.stateFolder());
         CompactedSegments made = compactor.merge(jobs, store.state(base), destination);
-        isKept = finish(this, made, store.peekHead());
+        long head = store.head().number();
+        // Another process's erasing run cannot delete what the tasks have written after it.
+        if (draft.isAbandoned() || made.appliedTo(store.state(head)).isEmpty()) {
+          giveUp(this);
+        }
+        isKept = finish(this, made, head);
       } catch (Throwable e) {
         fail(this, e);
       } finally {

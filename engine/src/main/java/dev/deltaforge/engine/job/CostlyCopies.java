@@ -34,8 +34,8 @@ public final class CostlyCopies {
   }
 
   private CostlyMap<?, ?> define(CostlyMap<?, ?> map) {
-
-    List<CostlyMap<?, ?>> again = CostlyVersions.mapsOf(job.defineForCostlyMap());
+    List<CostlyMap<?, ?>> again =
+        CostlyVersions.mapsOf(JobName.definedAgain(job::defineForCostlyMap));
     if (!keysOf(again).equals(keysOf(declared))) {
       throw new UnfitJobException(
           """

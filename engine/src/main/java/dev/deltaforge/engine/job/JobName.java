@@ -9,6 +9,7 @@ import dev.deltaforge.guard.RefusedException;
 import dev.deltaforge.zset.io.FileIO;
 import java.io.Serializable;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * What an executor needs to load the driver's job from the store.
@@ -54,10 +55,14 @@ public record JobName(
         .orElseGet(() -> load(files));
   }
 
-  /** The driver has loaded the same bundle, so a failure here tells of this machine. */
   private JobCode define(FileIO files) {
+    return definedAgain(() -> JobLoader.define(files, className, bundle, binding));
+  }
+
+  /** The driver has loaded the same bundle, so a failure here tells of this machine. */
+  static <T> T definedAgain(Supplier<T> define) {
     try {
-      return JobLoader.define(files, className, bundle, binding);
+      return define.get();
     } catch (RefusedException e) {
       throw e;
     } catch (UnfitJobException e) {

@@ -141,9 +141,11 @@ public record Deployments(Store store) {
             .orElse(latest);
   }
 
-  /** Returns {@code newest} or, if that lacks the input, the latest remembered job that has it. */
+  /**
+   * Returns {@code newest} or, if that lacks the input, the latest remembered job that has it, or
+   * else a stand-in.
+   */
   public JobCode declaring(String input, JobCode newest) {
-
     return newest.hasInput(input)
         ? newest
         : Deployment.of(store).stream()
@@ -154,6 +156,11 @@ public record Deployments(Store store) {
             .filter(Optional::isPresent)
             .findFirst()
             .flatMap(job -> job)
+            .or(
+                () ->
+                    Deployment.of(store)
+                        .filter(it -> it.inputs().containsKey(input))
+                        .map(it -> StandIns.toRead(it, input)))
             .orElse(newest);
   }
 

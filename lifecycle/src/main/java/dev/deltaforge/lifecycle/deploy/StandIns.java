@@ -94,6 +94,15 @@ final class StandIns {
       inputs.add(
           mayHaveChecks ? input.checkingKeys(new UnknownCheck(refusal.getMessage())) : input);
     }
+    return withInputs(deployment, inputs);
+  }
+
+  /** Returns a stand-in for reading what is kept of an input that no remembered job declares. */
+  static JobCode toRead(Deployment deployment, String input) {
+    return withInputs(deployment, List.of(deployment.recorded(input).standIn(input)));
+  }
+
+  private static JobCode withInputs(Deployment deployment, List<Input<?>> inputs) {
     String code = JobIdentity.of(deployment.className(), deployment.bundle());
     return new JobCode(
         JobIdentity.with(code, PlanFingerprint.NONE, deployment.bound().revision()),

@@ -3,13 +3,18 @@ package dev.deltaforge.lifecycle.restore;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -41,10 +46,19 @@ record OvertakenSources(
     boolean hasUnnamed,
     Map<String, Batch> logged) {
   private static final Set<String> OF_TABLES = Set.of("deltaforge:", "iceberg:", "delta:");
+  private static final String OF_FOLDERS = "";
 
   /** Returns whether a source, and no producer, must bring this batch again. */
   boolean isLeftToASource(Salvage.Lacking batch) {
     return batch.files().isEmpty() && all().keySet().stream().anyMatch(it -> isOf(it, batch));
+  }
+
+  /** Returns those of the batches that no source has taken. */
+  List<Receipt> ofProducers(List<Receipt> receipts) {
+    List<String> prefixes = all().keySet().stream().map(SourceMove::idPrefixOf).toList();
+    return receipts.stream()
+        .filter(it -> prefixes.stream().noneMatch(it.id()::startsWith))
+        .toList();
   }
 
   void settle(ResendSteps steps) {
@@ -112,8 +126,15 @@ record OvertakenSources(
       return;
     }
     move(name, base.pausedAt(retakesAll ? reflected(name) : before(name, since.get(0))));
-    if (other.isEmpty() && !hasUnnamed) {
+    if (isRemoved(name)) {
+      steps.task(
+          "The source '%s' has been removed, but some of what it took is lost. To get that, add it again, run `source sync --replay --confirm overwrite`, which may also take what is newer, and remove it."
+              .formatted(name));
+    } else if (other.isEmpty() && !hasUnnamed) {
       steps.replay(name);
+      if (at.prefix().equals(OF_FOLDERS) && copy.isPresent()) {
+        postponeLastBatches(name, steps);
+      }
     } else {
       steps.task(
           "The source '%s' is paused, since some of what it took is lost. Resume it with `source sync --replay --confirm overwrite`. Then repeat under new ids what others have done to the same keys of '%s', from %s on."
@@ -122,6 +143,25 @@ record OvertakenSources(
                   at.input(),
                   other.filter(it -> !hasUnnamed).map("'%s'"::formatted).orElse("the backup")));
     }
+  }
+
+  private boolean isRemoved(String name) {
+    String key = Registry.keyOf(ConnectorSpec.Kind.SOURCE, name);
+    return Damage.unlessDamaged(() -> !old.consumers().registry().specs().containsKey(key))
+        .orElse(false);
+  }
+
+  /**
+   * Their files may be gone from the folder, and a replay then leaves the earlier values. It takes
+   * no newer file, which these would undo.
+   */
+  private void postponeLastBatches(String name, ResendSteps steps) {
+    Deque<Salvage.Lacking> last = new ArrayDeque<>();
+    batches.tailMap(covered, false).descendingMap().values().stream()
+        .filter(it -> isOf(name, it))
+        .takeWhile(it -> !it.files().isEmpty())
+        .forEach(last::addFirst);
+    last.forEach(steps::postpone);
   }
 
   private SourcePosition withOwnMarks(String name, SourcePosition at) {

@@ -15,6 +15,7 @@ import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.text.FieldText;
 import dev.deltaforge.zset.Partitions;
 import java.io.File;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -99,7 +100,7 @@ public final class ResendSteps {
     }
     if (hasLostKeys(records)) {
       task(
-          "Have the producers send or delete the records of '%s' whose keys are in %s."
+          "Have the producers send or delete, under new ids, the records of '%s' whose keys are in %s."
               .formatted(records.input(), records.lostKeys()));
     }
     // A command is refused as a whole, so a record that may not have come gets its own.
@@ -122,6 +123,16 @@ public final class ResendSteps {
           "In %,d partitions, '%s' may lack further changes, order values or quarantines, whose keys are lost too. Only a snapshot from its producers, with --reset-order, mends that."
               .formatted(records.doubtfulPartitions().size(), records.input()));
     }
+  }
+
+  /** Sends an empty batch, whose id tells the store that it has the records. */
+  void endOfRecords(String input, Path emptyFile, String id) {
+    command("submit", List.of("--input=" + input, emptyFile.toString(), "--id=" + id));
+  }
+
+  /** Publishes it all, so that no reader gets an older version than it has seen. */
+  void run(boolean isFull) {
+    command("run", isFull ? List.of("--mode=full") : List.of());
   }
 
   /** Sends a batch from its files, or else asks for it. */
@@ -149,6 +160,12 @@ public final class ResendSteps {
                   : " Its archives have the dates of revisits, which are not in %s."
                       .formatted(String.join(", ", batch.withoutRevisits().values()))));
     }
+  }
+
+  /** Moves the step that sends a batch to the end. */
+  void postpone(Salvage.Lacking batch) {
+    steps.removeIf(it -> it.command != null && it.command.contains("--id=" + batch.id()));
+    batch(batch);
   }
 
   /** Has a paused source take again what no other writer has changed since. */

@@ -44,6 +44,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -55,6 +56,8 @@ import java.util.stream.Stream;
 public record Salvage(Store old, Store restored, Path folder) {
   /** Has the {@link Report}, and is written last. */
   public static final String REPORT = "resend.json";
+
+  private static final String NO_LINES = "end-of-records.jsonl";
 
   /**
    * What to do again on the restored store.
@@ -167,6 +170,14 @@ public record Salvage(Store old, Store restored, Path folder) {
     var sources =
         new OvertakenSources(
             old, restored, positions, records, batches, covered, hasUnnamed, logged);
+    long lastCovered = covered;
+    spendIds(
+        sources.ofProducers(
+            receipts.stream()
+                .filter(it -> it.number() <= lastCovered && batches.containsKey(it.number()))
+                .toList()),
+        records,
+        steps);
     for (Lacking batch : batches.tailMap(covered, false).values()) {
       if (sources.isLeftToASource(batch)) {
         continue;
@@ -179,11 +190,35 @@ public record Salvage(Store old, Store restored, Path folder) {
           () -> steps.batch(batch));
     }
     sources.settle(steps);
+    steps.run(records.isEmpty() && needsVersionWithoutBatches());
     var report = new Report(changes, unnamed, List.copyOf(batches.values()), records, steps.all());
     try (Storage storage = Storage.at(folder.toString())) {
       storage.putIfAbsent(REPORT, Json.WIRE.write(report));
     }
     return report;
+  }
+
+  /** The records stand for these batches, so a producer's repeat of one must not count again. */
+  private void spendIds(List<Receipt> covered, List<Records> records, ResendSteps steps) {
+    Optional<String> input =
+        records.stream().map(Records::input).filter(this::isAccepted).findFirst();
+    if (covered.isEmpty() || input.isEmpty()) {
+      return;
+    }
+    String id = "salvage-" + UUID.randomUUID();
+    try (Storage storage = Storage.at(folder.toString())) {
+      storage.putIfAbsent(NO_LINES, new byte[0]);
+    }
+    restored.history().expectSalvaged(covered, id);
+    steps.endOfRecords(input.get(), folder.resolve(NO_LINES), id);
+  }
+
+  /** Returns whether readers have seen a later version of the very input that the backup has. */
+  private boolean needsVersionWithoutBatches() {
+    return restored.accepted() == restored.head().inputVersion()
+        && Damage.unlessDamaged(old::head)
+            .filter(it -> it.number() > restored.head().number())
+            .isPresent();
   }
 
   /** A batch is written whole or not at all. Clean-up deletes the files of a published one. */

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Cancellations;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.protocol.Mode;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +94,30 @@ class SpoiledCostlyMapTest {
 
       assertThat(folder.resolve("key")).exists();
       assertThat(store.head().table("right").digest().rows()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aDefineThatFailsOnlyForTheCallsIsNoVerdictOnTheJob() throws IOException {
+    Path broken = folder.resolve("broken");
+    String source =
+        SOURCE
+            .formatted(1)
+            .replace(
+                "var map",
+                "if (Outside.exists(\""
+                    + broken
+                    + "\")) throw new IllegalStateException(); var map");
+    try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
+        ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
+      deployAndSubmit(store, source, folder);
+      JobCode job = Jobs.current(store);
+      Files.createFile(broken);
+
+      assertThatThrownBy(() -> Lifecycle.engine(store, runner).run(job, Mode.AUTO))
+          .isInstanceOfSatisfying(
+              DeltaForgeException.class,
+              e -> assertThat(DeploymentRunner.endsTheDeployment(e)).isFalse());
     }
   }
 

@@ -31,6 +31,7 @@ import dev.deltaforge.server.routes.RequestLimiters;
 import dev.deltaforge.server.routes.Responses;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Daemons;
+import dev.deltaforge.store.io.LocalCipher;
 import dev.deltaforge.store.log.CoalescedCall;
 import dev.deltaforge.worker.leader.ClusterRunner;
 import dev.deltaforge.worker.leader.Lease;
@@ -154,7 +155,8 @@ public final class ServerUploads implements AutoCloseable {
               roster.hear(report).orElse(null),
               election.leads(),
               roster.generation(),
-              otherLeader().orElse(null));
+              otherLeader().orElse(null),
+              LocalCipher.isOn());
         });
   }
 

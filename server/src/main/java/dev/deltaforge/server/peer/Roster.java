@@ -2,6 +2,7 @@ package dev.deltaforge.server.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.store.io.LocalCipher;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -42,8 +43,10 @@ public final class Roster {
    * @param urls null if the caller has them
    * @param leads whether the server that answers is the leader
    * @param otherLeader the URL of the server that it takes for the leader instead, or null
+   * @param encrypts whether it encrypts its temporary files, as the caller then does
    */
-  public record Reply(List<String> urls, boolean leads, String generation, String otherLeader) {}
+  public record Reply(
+      List<String> urls, boolean leads, String generation, String otherLeader, boolean encrypts) {}
 
   private final LongSupplier nanoTime;
 
@@ -97,6 +100,9 @@ public final class Roster {
   /** Takes over the list in the leader's reply. */
   public synchronized void follow(Reply reply) {
     long now = nanoTime.getAsLong();
+    if (reply.encrypts()) {
+      LocalCipher.turnOn();
+    }
     generation = reply.generation();
     heardNanos.clear();
     Objects.requireNonNullElse(reply.urls(), urls).forEach(url -> heardNanos.put(url, now));

@@ -444,8 +444,10 @@ public class LocalService implements Service {
   /** As {@link #cancelDeployment()}, but it leaves a deployment with a higher number alone. */
   public boolean cancelDeployment(long upTo) {
     boolean cancelled = deployments.cancel(upTo);
-    // A build that was killed cannot end its own lease.
-    store.giveUpBranches();
+    if (Deployments.numberIfBuilding(deployments.underWay()) == null) {
+      // A build that was killed cannot end its own lease.
+      store.giveUpBranches();
+    }
     return cancelled;
   }
 
@@ -556,6 +558,7 @@ public class LocalService implements Service {
     if (held != null) {
       held.deploymentRunner().stop();
       held.runner().close();
+      held.engine().dropLongRound();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.deltaforge.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.store.io.LocalCipher;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,7 +15,7 @@ class RosterTest {
 
   @BeforeEach
   void meet() {
-    follower.follow(new Roster.Reply(null, true, leader.generation(), null));
+    follower.follow(new Roster.Reply(null, true, leader.generation(), null, false));
   }
 
   @Test
@@ -44,13 +45,25 @@ class RosterTest {
             leader.hear(follower.report(null, false)).orElseThrow(),
             true,
             leader.generation(),
-            null));
+            null,
+            false));
     seconds.set(15);
     assertThat(leader.hear(follower.report(null, false))).isEmpty();
-    follower.follow(new Roster.Reply(null, true, leader.generation(), null));
+    follower.follow(new Roster.Reply(null, true, leader.generation(), null, false));
 
     seconds.set(30);
 
     assertThat(follower.urls()).containsExactly("a");
+  }
+
+  @Test
+  void aProcessEncryptsItsFilesIfTheLeaderDoes() {
+    try {
+      follower.follow(new Roster.Reply(null, true, leader.generation(), null, true));
+
+      assertThat(LocalCipher.isOn()).isTrue();
+    } finally {
+      System.clearProperty(LocalCipher.PROPERTY);
+    }
   }
 }

@@ -1,11 +1,14 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Batch;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -82,7 +85,23 @@ public final class BatchLogComparison {
         .update(Folders.REFETCH, Folders.REFETCH);
     Set<Refusal> lacking = original.history().refusals();
     lacking.removeAll(refusals());
-    lacking.forEach(logs.batches()::refuse);
+    commit(List.copyOf(lacking));
+  }
+
+  /**
+   * Has another store's batches count as accepted here as soon as the batch {@code endId} is, which
+   * is to follow their records.
+   */
+  public void expectSalvaged(List<Receipt> receipts, String endId) {
+    Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    commit(
+        receipts.stream()
+            .map(it -> new Refusal(it.id(), Set.of(endId), ErrorCode.ID_REUSED, now, it))
+            .toList());
+  }
+
+  private void commit(List<Refusal> refusals) {
+    var unused = store.storage().each(refusals, logs.batches()::refuse);
   }
 
   private Set<Refusal> refusals() {

@@ -33,12 +33,17 @@ public final class FutureDraft implements AutoCloseable {
     return folders.state();
   }
 
+  /** Returns whether another process has deleted its files. */
+  public boolean isAbandoned() {
+    return folders.areLost();
+  }
+
   /**
    * Becomes the draft after {@code base}, which must be the version before its own. Returns nothing
    * if another process has abandoned it.
    */
   public synchronized Optional<Draft> after(Version base) {
-    if (folders.areLost()) {
+    if (isAbandoned()) {
       return Optional.empty();
     }
     Draft draft = draftAfter.apply(base);

@@ -12,15 +12,21 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowWriterTest {
   private final Disk disk = new Disk(0);
 
   /** Each time that the slow writer is about to commit, the other commits first unless it waits. */
-  @Test
-  void aWriterThatLosesEveryRaceIsLetIn() {
-    Store.create(disk.connect(), 1).close();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriterThatLosesEveryRaceIsLetIn(boolean rollsBack) {
+    try (Store store = Store.create(disk.connect(), 1)) {
+      if (rollsBack) {
+        Fixtures.advance(store, "b", 1);
+      }
+    }
     Semaphore turnOver = new Semaphore(0);
     AtomicBoolean waits = new AtomicBoolean();
     CompletableFuture<Void> isIn = new CompletableFuture<>();
@@ -50,13 +56,17 @@ class SlowWriterTest {
             });
 
     try {
-      assertThat(submit(slow, "slow").duplicate()).isFalse();
+      assertThat(
+              rollsBack
+                  ? slow.rollBack("slow", 1, true).duplicate()
+                  : submit(slow, "slow").duplicate())
+          .isFalse();
     } finally {
       isIn.complete(null);
     }
 
     turnOver.acquireUninterruptibly();
-    assertThat(slow.accepted()).isEqualTo(races.get() + 1);
+    assertThat(slow.accepted()).isEqualTo(races.get() + (rollsBack ? 2 : 1));
     assertThat(disk.connect().stamp("slow-writer")).isEmpty();
   }
 

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -182,6 +183,64 @@ class TakenPathTest {
     }
     try (Store opened = Store.open(target)) {
       assertThat(opened.deployment().orElseThrow()).containsExactly(2);
+    }
+  }
+
+  @Test
+  void aRestoreThatWasRevokedLeavesNoLogsThatCouldTakeOver(@TempDir Path folder) {
+    var target = new LocalStorage(folder.resolve("copy"));
+    try (Store backup = Store.create(new LocalStorage(folder.resolve("store")), 2)) {
+      backup.restoreTo(target, backup, copy -> {});
+
+      assertThatThrownBy(
+              () ->
+                  backup.restoreTo(
+                      target,
+                      backup,
+                      copy -> {
+                        try (Store opened = Store.open(target)) {
+                          opened.succession().stopFollowing();
+                        }
+                      }))
+          .hasMessageContaining("has overtaken this one");
+    }
+
+    assertThat(target.list("")).doesNotContain(".next-logs");
+  }
+
+  /** A tool such as {@code distcp} copies a staged entry that has only been begun. */
+  @Test
+  void aWriterThatSleptLeavesNoBegunEntryInAForeignCopy(@TempDir Path folder) {
+    var parent = new LocalStorage(folder);
+    var disk = new LocalStorage(folder.resolve("store"));
+    try (Store store = Store.create(disk, 2)) {
+      store.restoreTo(new LocalStorage(folder.resolve("copy")), store, copy -> {});
+    }
+    FolderStorage sleeping =
+        Intercepted.storage(
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("putIfAbsent")
+                  && arguments[0].equals("logs/batches/0/1")) {
+                parent.move("store", "old");
+                parent.move("copy", "store");
+                return disk.putIfAbsent(
+                    "logs/batches/0/1", Arrays.copyOf((byte[]) arguments[1], 4));
+              }
+              try {
+                return method.invoke(disk, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+
+    try (Store sleeper = Store.open(sleeping)) {
+      assertThatThrownBy(() -> acceptEmpty(sleeper, "slow"))
+          .isInstanceOf(DeltaForgeException.class);
+    }
+
+    try (Store copy = Store.open(disk)) {
+      acceptEmpty(copy, "own");
+      assertThat(copy.accepted()).isOne();
     }
   }
 

@@ -126,6 +126,31 @@ class LongRoundsTest {
     assertErasedBy(store);
   }
 
+  @Test
+  void aRoundThatOutlastsAnotherProcessesErasingRunKeepsNothing() throws Exception {
+    startRound();
+    try (JobDriver other =
+        new JobDriver(new Copies(), store, new ThreadRunner(store.storage(), 1))) {
+      other.run(Mode.FULL);
+    }
+    // As a task of the round does that was still at work on the kept input.
+    store.storage().putIfAbsent(foldersAhead().get(0) + "/late.seg", new byte[1]);
+
+    endRound();
+
+    assertThat(foldersAhead()).flatMap(store.storage()::list).noneMatch(it -> it.endsWith(".seg"));
+  }
+
+  @Test
+  void anEngineThatIsGivenUpKeepsNoRound() throws Exception {
+    startRound();
+    endRound();
+
+    driver.engine().dropLongRound();
+
+    assertThat(foldersAhead()).flatMap(store.storage()::list).noneMatch(it -> it.endsWith(".seg"));
+  }
+
   private void assertErasedBy(Store ofNextEngine) throws InterruptedException {
     long aim = startRound();
     endRound();

@@ -141,7 +141,7 @@ public final class RestoreCommand extends Subcommand {
 
   private String describe(Salvage.Report resend) {
     List<String> lines = new ArrayList<>();
-    lines.add("\nIt lacks batches or changes. Before you run or serve it, do this in order:");
+    lines.add("\nIt lacks batches or changes. Before you serve it, do this in order:");
     for (ResendSteps.Step step : resend.steps()) {
       lines.add(
           "  "

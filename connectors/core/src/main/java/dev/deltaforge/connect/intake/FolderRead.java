@@ -49,7 +49,11 @@ final class FolderRead {
     }
     if (intake.rewind().isPresent()) {
       marks.set(FolderMarks.FOLDER, identity);
-      new FolderRewind(intake, folder, marks).run();
+      boolean isStepOfSalvage = intake.followsSalvage() && !intake.reloads();
+      if (new FolderRewind(intake, folder, marks).run() && isStepOfSalvage) {
+        // Its next steps may send batches that are older than any new file.
+        return;
+      }
     }
     Optional<String> saved = intake.mark(FolderMarks.FOLDER);
     if (saved.isEmpty()) {

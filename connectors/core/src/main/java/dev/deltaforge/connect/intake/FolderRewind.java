@@ -52,7 +52,8 @@ final class FolderRewind {
     this.contents = new ContentIndex(intake, folder);
   }
 
-  void run() throws IOException {
+  /** Returns whether the marks named any file to take again. */
+  boolean run() throws IOException {
     marks.keepContentsAndPlaces();
     marks.forEachLeft(this::sort);
     boolean hasTakenFiles = !rewind.left().getOrDefault(FolderBatch.FILES, "0").equals("0");
@@ -88,6 +89,7 @@ final class FolderRewind {
               return marksFor(checksums);
             }));
     intake.endRewind();
+    return !undone.isEmpty();
   }
 
   /** Finds the contents that the input lacks, and keeps the newest word on all other files. */

@@ -309,6 +309,11 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   @Override
+  public boolean followsSalvage() {
+    return at != null && at.salvaged() != null;
+  }
+
+  @Override
   public void endRewind() {
     if (held != null) {
       try (JoinedBatch whole = held) {

@@ -151,6 +151,9 @@ public interface Intake {
    */
   RuntimeException mismatch(String reason);
 
+  /** Returns whether the source has had no batch since a salvage gave it its position. */
+  boolean followsSalvage();
+
   /**
    * Where a source stood before a replay or reload. A position is empty if there was none.
    *

@@ -1,6 +1,7 @@
 package dev.deltaforge.store.log;
 
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.Folders;
@@ -93,10 +94,26 @@ final class FolderLog extends SlotLog {
     OptionalLong stamp = filled ? stampOf(slot) : OptionalLong.empty();
     if (stamp.isPresent()) {
       // The process may have slept since it last looked.
-      checkSameLog();
+      checkSameLogAfterFilling(slot);
       moveAnchor(new Seen(slot, stamp.getAsLong()));
     }
     return stamp.isPresent();
+  }
+
+  /**
+   * Another tool's copy of the store has our staged file too, perhaps only just begun. If that copy
+   * has taken the path, its file has become the entry. Nobody can have read that, or built on it.
+   */
+  private void checkSameLogAfterFilling(long slot) {
+    try {
+      checkSameLog();
+    } catch (DeltaForgeException e) {
+      String path = epochs.path(slot);
+      if (storage.size(path).orElse(Long.MAX_VALUE) <= EntryFile.start().length) {
+        storage.delete(List.of(path));
+      }
+      throw e;
+    }
   }
 
   /**

@@ -17,8 +17,8 @@ record FolderLogs(FolderStorage storage) implements LogStore {
   private static final String NEW = ".new-";
 
   /**
-   * Ends the name of a folder of one restore. Logs go only by a rename into it, so whoever deletes
-   * it has stopped that restore.
+   * Ends the name of a folder of one restore. Logs come and go only by a rename through it, so
+   * whoever deletes it has stopped that restore.
    */
   private static final String PERMIT = "-replaced";
 
@@ -56,7 +56,9 @@ record FolderLogs(FolderStorage storage) implements LogStore {
     String permit = home + PERMIT;
     moveInto(permit, SUCCESSOR);
     Usage.require(
-        storage.move(home, SUCCESSOR) && moveInto(permit, Folders.LOGS),
+        moveInto(permit, home)
+            && storage.move(permit + "/" + home, SUCCESSOR)
+            && moveInto(permit, Folders.LOGS),
         "Another `restore` has overtaken this one, which leaves %s as it is."
             .formatted(storage.location()));
     if (home().isEmpty()) {

@@ -156,7 +156,7 @@ public final class BatchAttempt {
       own.addAll(keys.own());
     }
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    if (refuse.apply(new Refusal(id, own, refusal.code(), now)).isPresent()) {
+    if (refuse.apply(new Refusal(id, own, refusal.code(), now, null)).isPresent()) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
           "Another try went ahead of this one at batch '%s'. Send it again, under the same id."

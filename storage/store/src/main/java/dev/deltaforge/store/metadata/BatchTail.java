@@ -148,7 +148,21 @@ final class BatchTail implements AutoCloseable {
 
   /** Returns the receipt of an id, if it is in the entries read so far, or before them. */
   synchronized Optional<Receipt> find(String id) {
-    return lookUp(() -> Optional.ofNullable(receipts.get(id)).or(() -> archive.find(id).receipt()));
+    return lookUp(() -> Optional.ofNullable(receipts.get(id)).or(() -> archive.find(id).receipt()))
+        .or(() -> findSalvaged(id));
+  }
+
+  /** It takes the place of the batch by which its records are in, which a producer may wait for. */
+  private Optional<Receipt> findSalvaged(String id) {
+    for (Refusal note : findRefusals(id)) {
+      Receipt old = note.salvaged();
+      Optional<Receipt> end = old == null ? Optional.empty() : find(note.keys().iterator().next());
+      if (end.isPresent()) {
+        return Optional.of(
+            new Receipt(id, end.get().number(), old.input(), old.content(), old.upload()));
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns the refusals of an id in the entries read so far, and before them. */
