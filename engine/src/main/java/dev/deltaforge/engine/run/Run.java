@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.slf4j.LoggerFactory;
 
 /**
  * Computes the state that follows from a state and pending batches. Publishes nothing.
@@ -234,6 +235,7 @@ public record Run(
             choice.reason(),
             found.operator,
             found.rowsLeft);
+    LoggerFactory.getLogger(Run.class).info("The run begins anew: {}.", why);
     if (found.exceedsFullRun) {
       ModeChoice full = ModeChoice.full(why + ", which cost more than a full run");
       return new Launch(full, Parallelism.of(place, partitions(), allBytes), false, 0);

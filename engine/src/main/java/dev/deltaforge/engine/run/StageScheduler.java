@@ -244,6 +244,10 @@ final class StageScheduler implements AutoCloseable {
   private List<StageTask> limited(int stage, List<StageTask> busy) {
     if (fanOut == null || plan.roleOf(stage) != Role.PROPAGATES || !externalWrites.isEmpty()) {
       return busy;
+    } else if (plan.inStage(stage).stream()
+        .allMatch(it -> it.operator().placement() == Operator.Placement.SKEW_PATH)) {
+      // It only reduces. Most rows of the later stages pass it by, and say nothing of its own.
+      return busy;
     }
     RowLimit limit = fanOut.limitFor(stage, totals);
     return busy.stream().map(task -> task.within(limit)).toList();

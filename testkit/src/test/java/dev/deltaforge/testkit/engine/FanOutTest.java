@@ -10,6 +10,7 @@ import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
@@ -112,7 +113,7 @@ class FanOutTest {
 
   @Test
   void soItDoesInAJobThatHasOnlyGrownBySmallBatches() {
-    start(rates -> rates);
+    start(new Rates(rates -> rates));
     changeRates(Mode.FULL, day -> new Rate(day, 1, 1, ""));
     for (long from = 0; from < SALES; from += 1000) {
       long first = from;
@@ -189,6 +190,30 @@ class FanOutTest {
 
     assertThat(report.mode()).isEqualTo(Mode.INCREMENTAL);
     assertThat(report.stages()).noneMatch(stage -> stage.name().contains("restart"));
+  }
+
+  @Test
+  void theRowsOfLaterStagesAreNotPutDownToAStageForHotKeys() {
+    others = WithThresholds.of(new Thresholds.Skew(50, 0, 0, 4096, 4), Thresholds.TopK.DEFAULT);
+    start(
+        pipeline -> {
+          Rows<Sale> sales = pipeline.input(Input.of("sales", Sale.class, "id"));
+          pipeline.output(
+              "last",
+              sales
+                  .groupBy(Long.class, Sale::day)
+                  .reduce("last", Reducers.max(Long.class, Sale::id))
+                  .map(Sale.class, (day, id) -> new Sale(id, day)),
+              "id");
+        });
+    driver.submit("sales", upserts(SALES, id -> new Sale(id, id < 500 ? -1 : id)));
+    publish(Mode.FULL);
+
+    driver.submit("sales", upserts(2000, id -> new Sale(SALES + id, -2 - id % 10)));
+    RunReport report = publish(Mode.AUTO);
+
+    assertThat(report.stages()).anyMatch(stage -> stage.name().contains("hot keys"));
+    assertThat(report.reason()).doesNotContain("fans out");
   }
 
   @Test
@@ -324,12 +349,12 @@ class FanOutTest {
   }
 
   private void build(LongFunction<Long> dayOfSale, UnaryOperator<Rows<Rate>> onRates) {
-    start(onRates);
+    start(new Rates(onRates));
     driver.submit("sales", upserts(SALES, id -> new Sale(id, dayOfSale.apply(id))));
     changeRates(Mode.FULL, day -> new Rate(day, 1, 1, ""));
   }
 
-  private void start(UnaryOperator<Rows<Rate>> onRates) {
+  private void start(Job job) {
     store = Drivers.newStore(folder, 32);
     Thresholds.FanOut usual = Thresholds.FanOut.DEFAULT;
     Thresholds early =
@@ -338,9 +363,7 @@ class FanOutTest {
             new Thresholds.FanOut(256, usual.rowBytes(), usual.deviations(), usual.leastGain()));
     Runner shards =
         new ShardsBySize(new ThreadRunner(store.storage(), 4), bytes -> bytes > 1 << 18 ? WIDE : 1);
-    driver =
-        new JobDriver(
-            new Rates(onRates), store, new WithThresholds(wrap.apply(shards), () -> early));
+    driver = new JobDriver(job, store, new WithThresholds(wrap.apply(shards), () -> early));
   }
 
   private JobCode deploy(Map<String, String> parameters) throws IOException {
