@@ -23,6 +23,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -77,6 +78,15 @@ class RandomLostFilesTest {
       }
     }
     assertThat(salvages).isPositive();
+  }
+
+  @Test
+  void alsoIfTheVersionOfAPendingRollbackIsLost() throws IOException {
+    makeHistory(7);
+    Path store = copyOfOld();
+    Files.delete(store.resolve("logs/versions/0/5"));
+
+    assertThat(recover(store, viewOf(copyOfOld()))).isTrue();
   }
 
   /** Nothing shows that the newest version's entry ever was there. */

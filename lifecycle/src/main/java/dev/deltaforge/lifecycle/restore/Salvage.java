@@ -22,7 +22,6 @@ import dev.deltaforge.store.io.Privacy;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePosition;
 import dev.deltaforge.store.model.State;
@@ -145,15 +144,20 @@ public record Salvage(Store old, Store restored, Path folder) {
     new DeploymentCatchUp(old, restored).steps().forEach(steps::task);
     Divergence.findLackingConnectors(old, restored, it -> steps.task("Repeat %s.".formatted(it)));
     List<Records> records = new ArrayList<>();
+    NavigableMap<Long, Receipt> toSend = new TreeMap<>();
+    receipts.forEach(it -> toSend.put(it.number(), it));
     long covered =
-        base().filter(base -> writeRecords(base.state, records, steps)).map(Base::upTo).orElse(0L);
+        Damage.unlessDamaged(() -> base(toSend, old.head().number()).orElse(null))
+            .filter(base -> writeRecords(base.state, records, steps))
+            .map(Base::upTo)
+            .orElse(0L);
     boolean hasUnnamed = unnamed > 0 && restored.accepted() + unnamed > covered;
     if (hasUnnamed) {
       steps.task(
           "Send again the %,d batches after the backup whose ids are lost.".formatted(unnamed));
     }
     NavigableMap<Long, Lacking> batches = new TreeMap<>();
-    receipts.stream()
+    toSend.values().stream()
         // The sources get their positions apart from the batches.
         .filter(it -> !it.content().equals(SourceMove.ALONE))
         .forEach(it -> batches.put(it.number(), lacking(it, logged.get(it.id()))));
@@ -174,9 +178,9 @@ public record Salvage(Store old, Store restored, Path folder) {
     spendIds(
         sources.ofProducers(
             receipts.stream()
-                .filter(it -> it.number() <= lastCovered && batches.containsKey(it.number()))
+                .filter(it -> it.number() <= lastCovered || !toSend.containsKey(it.number()))
+                .filter(it -> !it.content().equals(SourceMove.ALONE))
                 .toList()),
-        records,
         steps);
     for (Lacking batch : batches.tailMap(covered, false).values()) {
       if (sources.isLeftToASource(batch)) {
@@ -198,10 +202,13 @@ public record Salvage(Store old, Store restored, Path folder) {
     return report;
   }
 
-  /** The records stand for these batches, so a producer's repeat of one must not count again. */
-  private void spendIds(List<Receipt> covered, List<Records> records, ResendSteps steps) {
+  /**
+   * The records stand for these batches, or a rollback undid them. So a producer's repeat of one
+   * must not count again.
+   */
+  private void spendIds(List<Receipt> covered, ResendSteps steps) {
     Optional<String> input =
-        records.stream().map(Records::input).filter(this::isAccepted).findFirst();
+        new Deployments(old).inputs().stream().filter(this::isAccepted).findFirst();
     if (covered.isEmpty() || input.isEmpty()) {
       return;
     }
@@ -258,38 +265,45 @@ public record Salvage(Store old, Store restored, Path folder) {
         .map(Receipt::id);
   }
 
-  /** Returns the latest readable state that the restored store will not reach by itself. */
-  private Optional<Base> base() {
-    return Damage.unlessDamaged(this::targetOfRollback)
-        .or(() -> Damage.unlessDamaged(this::newestReadable))
-        .filter(it -> it.upTo > restored.accepted());
-  }
-
   /**
-   * The restored store lacks that version, so it could not repeat the rollback. Null without one.
+   * Returns the latest readable state that the restored store will not reach by itself. That store
+   * lacks the later versions, so it could repeat no rollback to one. If such a version is damaged,
+   * the rollback and what it undid are taken out of {@code toSend}, and an earlier state serves.
    */
-  private Base targetOfRollback() {
-    long published = old.head().inputVersion();
-    List<Batch> pending = old.batches(published, old.accepted());
-    PendingRollback rollback = PendingRollback.of(pending);
-    return rollback.toVersion().isEmpty()
-        ? null
-        : new Base(
-            old.state(rollback.toVersion().getAsLong()),
-            published + pending.size() - rollback.later().size());
+  private Optional<Base> base(NavigableMap<Long, Receipt> toSend, long lastVersion) {
+    Optional<Base> newest = newestReadable(lastVersion);
+    Optional<Receipt> rollback =
+        toSend.tailMap(newest.map(Base::upTo).orElse(0L), false).descendingMap().values().stream()
+            .filter(it -> RollbackTarget.of(it).isPresent())
+            .findFirst();
+    if (rollback.isPresent()) {
+      long number = rollback.get().number();
+      RollbackTarget target = RollbackTarget.of(rollback.get()).orElseThrow();
+      Optional<State> state =
+          Optional.of(target.version())
+              .filter(it -> it >= old.kept().oldest())
+              .flatMap(it -> Damage.unlessDamaged(() -> old.state(it)));
+      if (state.isPresent()) {
+        return Optional.of(new Base(state.get(), number));
+      } else if (target.inputVersion() >= restored.accepted()) {
+        toSend.subMap(target.inputVersion(), false, number, true).clear();
+        return base(toSend, target.version());
+      }
+    }
+    return newest.filter(it -> it.upTo > restored.accepted());
   }
 
-  private Base newestReadable() {
+  private Optional<Base> newestReadable(long lastVersion) {
     long oldest = old.kept().oldest();
-    for (long number = old.head().number(); number >= oldest; number = old.numberBefore(number)) {
+    for (long number = lastVersion; number >= oldest; number = old.numberBefore(number)) {
       long own = number;
       Optional<Base> base =
           Damage.unlessDamaged(() -> new Base(old.state(own), old.version(own).inputVersion()));
       if (base.isPresent()) {
-        return base.get();
+        return base;
       }
     }
-    return null;
+    return Optional.empty();
   }
 
   /** Returns whether every input was written. */
