@@ -62,6 +62,7 @@ Suspected losses and wrong answers come first.
 
 ## Operating
 
+- Seen: one lost entry of the batch log that no backup has makes `restore --salvage` refuse, though the later entries are readable. Only `--no-catch-up` is left, and the producers must send all later batches again.
 - Seen once, on a crowded machine: the script `a-cluster-that-has-lost-accepted-input-is-healthy` failed, with 7 missing blocks and a healthy status. It asks the status before `fsck`, so the NameNode may not have known yet.
 - Seen once, on a crowded machine: a ninth executor died in `a-killing-record-is-never-quarantined-if-pods-start-slowly`, so a count of deaths was lost.
 - Seen: with clocks days apart, staged receipts keep getting 503.

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.net.InternetDomainName;
 import dev.deltaforge.examples.webindex.WebIndex;
 import dev.deltaforge.lifecycle.restore.FileRepair;
+import dev.deltaforge.lifecycle.restore.LostRecords;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.faults.Intercepted;
@@ -157,19 +158,60 @@ class RepairCommandTest {
   @Test
   void theLastEntryOfALogIsNeverGivenUp() throws IOException {
     publish(50, 51);
+
+    giveUp("logs/versions/");
+
+    assertThat(store.resolve("logs/versions/0/1")).isEmptyFile();
+    assertThat(store.resolve("logs/versions/0/2")).isNotEmptyFile();
+    assertThat(json("repair", store, "--from", backup).get("fetched")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aProcessThatSleptFindsNoHoleInALog(int lostVersion) throws IOException {
+    try (Store sleeper = Store.open(Storage.at(store.toString()))) {
+      assertThat(sleeper.head().number()).isOne();
+      publish(50, 51);
+      publish(51, 52);
+
+      giveUp("logs/versions/0/" + lostVersion);
+
+      assertThat(sleeper.head().number()).isEqualTo(3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"logs/reserve", "logs/upkeep/0/0", "logs/deployment/0/0"})
+  void aFileOfTheLogsThatNobodyNeedsIsNoReasonToRestore(String file) throws IOException {
+    json("clean", store);
+    assertThat(store.resolve(file)).isNotEmptyFile();
+    try (Store open = withoutReach(file)) {
+      assertThat(new LostRecords(open, new FileRepair(open, List.of()).lost()).needingRestore())
+          .isEmpty();
+    }
+
+    giveUp(file);
+
+    assertThat(store.resolve(file).toFile().length()).isZero();
+    json("repair", store);
+    json("backup", store, folder.resolve("next"));
+    json("verify", folder.resolve("next"));
+  }
+
+  private void giveUp(String prefix) {
+    try (Store open = withoutReach(prefix)) {
+      new FileRepair(open, List.of()).giveUp();
+    }
+  }
+
+  private Store withoutReach(String prefix) {
     Storage disk = Storage.at(store.toString());
     InvocationHandler silent =
         (proxy, method, arguments) ->
             method.getName().equals("isInReach")
-                ? !arguments[0].toString().startsWith("logs/versions/")
+                ? !arguments[0].toString().startsWith(prefix)
                 : method.invoke(disk, arguments);
-
-    try (Store open = Store.open(Intercepted.storage(silent))) {
-      new FileRepair(open, List.of()).giveUp();
-    }
-
-    assertThat(store.resolve("logs/versions/0/1")).doesNotExist();
-    assertThat(store.resolve("logs/versions/0/2")).exists();
+    return Store.open(Intercepted.storage(silent));
   }
 
   @Test

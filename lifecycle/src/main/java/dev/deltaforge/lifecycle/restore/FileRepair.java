@@ -5,6 +5,7 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.Usage;
 import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /**
  * Puts a backup's files in the place of those that a store has lost, while the store is in use. A
@@ -29,6 +31,8 @@ public final class FileRepair {
   private static final List<String> FOLDERS =
       List.of(
           Folders.LOGS, Folders.UPLOADS, Folders.INPUT, Folders.STATE, Folders.IDS, Folders.JOBS);
+
+  private static final Pattern IN_REGISTER = Pattern.compile("[^/]+/(upkeep|deployment)/.*");
 
   private final Store store;
   private final Storage storage;
@@ -89,22 +93,31 @@ public final class FileRepair {
     return Optional.of(file).filter(any -> isWhole);
   }
 
-  /** Deletes the files that are out of reach, which runs and restores would wait for. */
+  /**
+   * Deletes the files that are out of reach, which runs and restores would wait for. A log's entry
+   * is emptied instead, since whoever last saw the one before it would take a hole for the end.
+   */
   public void giveUp() {
-    storage.delete(lost.stream().filter(it -> isOutOfReach(it) && !endsALog(it)).toList());
+    List<String> gone = lost.stream().filter(this::isOutOfReach).toList();
+    storage.delete(
+        gone.stream().filter(it -> !it.startsWith(Folders.LOGS) || isFiller(it)).toList());
+    gone.stream().filter(this::hasNextEntry).forEach(it -> FolderCopier.emptyFile(storage, it));
   }
 
-  /** Without its last entry, a log would silently go back to an earlier state. */
-  private boolean endsALog(String file) {
-    if (!file.startsWith(Folders.LOGS)) {
+  /** Without its last entry a log has no state, so that one's disks are awaited for good. */
+  private boolean hasNextEntry(String file) {
+    if (!file.startsWith(Folders.LOGS) || !Folders.nameOf(file).matches("[0-9]{1,18}")) {
       return false;
-    } else if (!Folders.nameOf(file).matches("[0-9]{1,18}")) {
-      return true;
     }
     String epoch = Folders.parentOf(file);
     String next = "/" + (Long.parseLong(Folders.nameOf(file)) + 1);
-    return storage.size(epoch + next).isEmpty()
-        && storage.size(Folders.parentOf(epoch) + next + next).isEmpty();
+    return storage.size(epoch + next).isPresent()
+        || storage.size(Folders.parentOf(epoch) + next + next).isPresent();
+  }
+
+  /** The reserve of room, or a file that some writer has staged. */
+  private static boolean isFiller(String file) {
+    return file.equals(ReservedSpace.PATH) || file.contains("/.");
   }
 
   /** A lost file's disks may yet return, so it must not be replaced by a damaged copy. */
@@ -122,9 +135,12 @@ public final class FileRepair {
     }
   }
 
-  /** Returns whether a file lists others. */
+  /** Returns whether a file lists others. Only the last entry of a register is ever read. */
   static boolean isList(String file) {
-    return file.endsWith(Folders.MANIFEST) || file.startsWith(Folders.LOGS);
+    return file.endsWith(Folders.MANIFEST)
+        || (file.startsWith(Folders.LOGS)
+            && !isFiller(file)
+            && !IN_REGISTER.matcher(file).matches());
   }
 
   /** Without all its manifests and log entries, the store cannot say what it needs. */
@@ -135,8 +151,7 @@ public final class FileRepair {
     Damage.foundBy(
             () -> {
               List<String> needed = List.copyOf(BackupCheck.filesOf(store));
-              Set<String> missing =
-                  new TreeSet<>(storage.each(needed, it -> storage.size(it).isEmpty() ? it : ""));
+              Set<String> missing = new TreeSet<>(storage.each(needed, it -> isGone(it) ? it : ""));
               // Clean-up may have taken some since.
               missing.retainAll(BackupCheck.filesOf(store));
               lost.addAll(missing);
@@ -148,6 +163,11 @@ public final class FileRepair {
               }
               lost.add(manifest.path());
             });
+  }
+
+  private boolean isGone(String file) {
+    OptionalLong size = storage.size(file);
+    return size.isEmpty() || (file.startsWith(Folders.LOGS) && size.getAsLong() == 0);
   }
 
   private boolean isOutOfReach(String file) {

@@ -33,7 +33,8 @@ public record LostRecords(Store store, Set<String> lost) {
   public Optional<String> needingRestore() {
     Set<String> needed = new HashSet<>(Jobs.bundlesInUse(store));
     // Whether a list that is out of reach was needed can be seen only once it is given up.
-    if (lost.stream().anyMatch(it -> FileRepair.isList(it) && store.storage().size(it).isPresent())
+    if (lost.stream()
+            .anyMatch(it -> FileRepair.isList(it) && store.storage().size(it).orElse(0) > 0)
         || Damage.foundBy(() -> addNeededRows(needed)).isPresent()) {
       return lost.stream().findFirst();
     }

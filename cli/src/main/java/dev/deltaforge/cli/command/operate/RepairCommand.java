@@ -54,13 +54,15 @@ public final class RepairCommand extends Subcommand {
         }
       }
       Set<String> lost = repair.lost();
+      if (givesUp) {
+        repair.giveUp();
+        // A list that is gone no longer hides what else is missing.
+        lost = repair.lost();
+      }
       LostRecords cost = new LostRecords(store, lost);
       boolean needsRestore = cost.needingRestore().isPresent();
       var done =
           new Repaired(fetched, lost, needsRestore ? List.of() : cost.writeKeys(out), needsRestore);
-      if (givesUp) {
-        repair.giveUp();
-      }
       var unused = report(done, () -> text(done));
       return lost.isEmpty() ? DONE : FAILED;
     }

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /** Files that only take up room, so that on a full disk clean-up can still commit its fence. */
 public record ReservedSpace(Storage storage) {
-  private static final String PATH = Folders.LOGS + "/reserve";
+  public static final String PATH = Folders.LOGS + "/reserve";
   private static final int BYTES = 256 << 10;
   private static final int STEPS = 16;
 

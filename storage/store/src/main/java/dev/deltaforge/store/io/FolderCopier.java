@@ -145,6 +145,11 @@ public record FolderCopier(
     return names;
   }
 
+  /** Puts an empty file in the place of one on a file system. Its name is never free meanwhile. */
+  public static void emptyFile(Storage storage, String path) {
+    storage.folders().orElseThrow().replace(path, new byte[0]);
+  }
+
   /** Puts the source's file in the place of the target's. No reader sees a part of it. */
   public static void replaceFile(Storage source, String from, Storage target, String path) {
     long size =

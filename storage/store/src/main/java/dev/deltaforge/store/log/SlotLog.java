@@ -1,5 +1,6 @@
 package dev.deltaforge.store.log;
 
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import java.time.Instant;
@@ -57,7 +58,11 @@ abstract class SlotLog implements CommitLog {
   /** An earlier state of the same store has its identity, but other entries once it has grown. */
   final void checkSameHistory() {
     Witness known = witness.get();
-    if (known.slot >= 0 && read(known.slot, it -> it.writer() != known.writer).orElse(false)) {
+    // An entry that was given up says nothing.
+    if (known.slot >= 0
+        && Damage.unlessDamaged(
+                () -> read(known.slot, it -> it.writer() != known.writer).orElse(false))
+            .orElse(false)) {
       throw guard.stop(
           "The log entry %s is no longer the one that was confirmed."
               .formatted(epochs.path(known.slot)));
