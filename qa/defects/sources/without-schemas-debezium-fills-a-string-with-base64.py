@@ -1,27 +1,42 @@
 #!/usr/bin/env python3
 """A String field silently gets Base64 in place of its column's text.
 
-Trigger: the converter sends no schemas, and the column has a type that Debezium does not know, here a composite one.
-The control has schemas, and its source stops.
+Trigger: the column has a type that Debezium does not know, here a composite one. The converter sends no schemas, or
+the connector writes bytes as text. The control has neither setting, and its source stops.
 
-Cause: under include.unknown.datatypes=true, which the source requires, Debezium sends such a value as bytes. Without
-a schema, they look like any text. About 50 s.
+Cause: under include.unknown.datatypes=true, which the source requires, Debezium sends such a value as bytes. Under
+either setting they look like any text. About 60 s.
 """
 
-from common import broken, verdict
+from common import attempt, broken, df, verdict
 from debezium_lib import Database
 from sources_lib import copier, sync
 
-TABLES = ("shop_pairs", "bare_pairs")
+CONNECTORS = {"shop": [], "bare": ["value.converter.schemas.enable=false"], "text": ["binary.handling.mode=base64"]}
 database, job = Database(), copier("long id, Optional<String> n")
 database.sql("CREATE TYPE pair AS (a int, b text)")
-for table in TABLES:
-    database.sql(f"""CREATE TABLE {table} (id bigint PRIMARY KEY, n pair);
-        ALTER TABLE {table} REPLICA IDENTITY FULL; INSERT INTO {table} VALUES (424242, (1, 'x'))""")
-database.connect({"shop": [], "bare": ["value.converter.schemas.enable=false"]})
-for table in TABLES:
+for name in CONNECTORS:
+    database.sql(f"""CREATE TABLE {name} (id bigint PRIMARY KEY, n pair);
+        ALTER TABLE {name} REPLICA IDENTITY FULL; INSERT INTO {name} VALUES (424242, (1, 'x'))""")
+database.connect(CONNECTORS)
+
+
+def difference(table, settings_of):
     database.wait_for(table, '"id":424242')
-    database.follow(table, table, job)
-"binary column" in (sync("shop_pairs") or "") or broken("the control did not stop")
-difference = database.difference("bare_pairs")
-verdict(difference, difference or "the source has stopped, or has the value")
+    store = f"{table}-as-{settings_of}"
+    df("init", store, *job, "--partitions", "2")
+    url = f"kafka://127.0.0.1:9092/{database.topic(table)}"
+    added = attempt("source", "add", store, "src", "--from", url, *database.options(settings_of))
+    if added.returncode:
+        CONNECTORS[table][0].split("=")[0] in added.stderr or broken(table, added.stderr)
+    elif stop := sync(store):
+        "offset 0" in stop or broken(table, stop)
+    else:
+        df("run", store)
+        return "(1,x)" not in (row := df("get", store, "out")) and f"{store} has {row.strip()}"
+
+
+difference("shop", "shop") and broken("the control did not stop")
+# The last stands for a topic whose events are older than its connector's settings.
+found = [it for it in (difference("bare", "bare"), difference("text", "text"), difference("bare", "shop")) if it]
+verdict(found, f"{found or 'each source was refused or has stopped'}")

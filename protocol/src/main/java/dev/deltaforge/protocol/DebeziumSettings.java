@@ -24,9 +24,10 @@ public final class DebeziumSettings {
   private static final Pattern CHECKED =
       Pattern.compile(
           "connector\\.class|skipped\\.operations|snapshot\\.mode|errors\\.tolerance"
-              + "|include\\.unknown\\.datatypes"
+              + "|include\\.unknown\\.datatypes|binary\\.handling\\.mode"
               + "|event\\.(converting|processing)\\.failure\\.handling\\.mode"
-              + "|value\\.converter(\\.replace\\.null\\.with\\.default)?|transforms(\\..+\\.type)?");
+              + "|value\\.converter(\\.replace\\.null\\.with\\.default|\\.schemas\\.enable)?"
+              + "|transforms(\\..+\\.type)?");
 
   private DebeziumSettings() {}
 

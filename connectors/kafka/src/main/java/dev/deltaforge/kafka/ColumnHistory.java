@@ -25,7 +25,7 @@ final class ColumnHistory {
   private final List<String> fields;
   private Layout last;
 
-  /** A table's columns in their order. A type is empty if the event has no schema. */
+  /** A table's columns in their order. */
   record Layout(List<String> names, List<String> types) {}
 
   ColumnHistory(MessageFormat format, BatchMarks marks, List<String> fields) {
@@ -69,7 +69,7 @@ final class ColumnHistory {
       vouched.add(place);
       throw KafkaErrors.at(
           change.message,
-          "shows that the columns %s have another type, or were dropped and added again, which changes rows without events"
+          "shows that the columns %s have another type, or were dropped and added again, which changes rows without events. A column before them that the connector has begun to send looks the same"
               .formatted(changed),
           "If all values have stayed, %s. Otherwise %s"
               .formatted(
@@ -87,9 +87,7 @@ final class ColumnHistory {
       return false;
     }
     int is = last.names.indexOf(name);
-    String oldType = old.types.get(was);
-    String type = last.types.get(is);
-    return (!oldType.isEmpty() && !type.isEmpty() && !oldType.equals(type))
+    return !old.types.get(was).equals(last.types.get(is))
         || (isPostgres && is > was)
         || last.names.subList(0, is).stream().anyMatch(it -> old.names.indexOf(it) > was);
   }

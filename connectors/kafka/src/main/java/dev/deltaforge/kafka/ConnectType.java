@@ -60,7 +60,6 @@ record ConnectType(
   private static final Set<String> INFINITE = Set.of("9223372036825200000", "-9223372036832400000");
 
   private static final String JSON = "io.debezium.data.Json";
-  private static final Pattern SPELLED = Pattern.compile("[{\\[\"]|[-\\dT ]+[.:]");
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
   static final Set<Shape.Scalar> NUMBERS =
       Set.of(
@@ -130,11 +129,9 @@ record ConnectType(
   }
 
   /** Returns whether a value may be a float, JSON or a time's text, which have several forms. */
-  boolean hasSpellings(JsonSpan value) throws IOException {
-    return isKnown()
-        ? List.of("float", "float32", "float64", "double", "struct").contains(type)
-            || (type.equals("string") && !name.isEmpty())
-        : SPELLED.matcher(value.text()).lookingAt();
+  boolean hasSpellings() {
+    return List.of("float", "float32", "float64", "double", "struct").contains(type)
+        || (type.equals("string") && !name.isEmpty());
   }
 
   /** Debezium has no placeholder for most arrays, for bits, or for bytes that it sends as text. */
@@ -259,8 +256,7 @@ record ConnectType(
     } else if (type.equals("bytes") && name.isEmpty() && shape != Shape.Scalar.BYTES) {
       throw new DoubtException(
           "has a binary column for a field that is no byte[]",
-          "Declare the field as a byte[]. To get Base64, give the connector binary.handling.mode=base64, "
-              + KafkaErrors.START_FROM_TABLE);
+          "Declare the field as a byte[]. For a type that Debezium does not know, that has the value's text in UTF-8");
     }
     return switch (name) {
       case "org.apache.kafka.connect.data.Decimal" ->

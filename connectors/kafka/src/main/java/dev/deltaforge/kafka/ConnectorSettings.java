@@ -83,8 +83,7 @@ record ConnectorSettings(
 
   /** Returns the bytes of a binary column that Debezium has written as text. */
   byte[] decode(String text, boolean hasSchemaOfText) throws IOException {
-    if (binaryMode.isEmpty()
-        && (hasSchemaOfText || (!text.isEmpty() && text.chars().allMatch(HexFormat::isHexDigit)))) {
+    if (binaryMode.isEmpty()) {
       throw new DoubtException(
           "has text for a byte[] field, and does not say how that is encoded",
           "To name the connector's setting, " + KafkaErrors.addAgainWith(BINARY + "=MODE"));

@@ -122,8 +122,14 @@ final class MessageConverter {
     change.endsSnapshot = event.endsSnapshot();
     change.mayBeWholeSnapshot = event.mayBeWholeSnapshot();
     switch (event.operation()) {
-      case "c", "r", "u" -> upsert(event, change);
-      case "d" -> delete(event, change);
+      case "c", "r", "u" -> {
+        requireSchema(value);
+        upsert(event, change);
+      }
+      case "d" -> {
+        requireSchema(value);
+        delete(event, change);
+      }
       case "t" ->
           throw new DoubtException(
               "truncates the table, and does not say which rows that deletes",
@@ -131,6 +137,16 @@ final class MessageConverter {
       default ->
           throw new IOException(
               "is not one of Debezium's change events, whose \"op\" is c, r, u or d");
+    }
+  }
+
+  /** The topic may have events from before the connector had its present settings. */
+  private static void requireSchema(Payload envelope) throws DoubtException {
+    if (!envelope.type().isKnown()) {
+      throw new DoubtException(
+          "has no schema, so its texts and numbers may stand for other values",
+          "Give the connector value.converter.schemas.enable=true. Then "
+              + KafkaErrors.START_FROM_TABLE);
     }
   }
 

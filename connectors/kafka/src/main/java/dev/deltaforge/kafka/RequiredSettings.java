@@ -38,7 +38,25 @@ final class RequiredSettings {
               "value.converter.replace.null.with.default",
               "true",
               "a null becomes the column's default",
-              "false"));
+              "false"),
+          new Rule(
+              "value.converter.schemas.enable",
+              "true",
+              "bytes and decimals look like text, and dates like numbers",
+              "true"));
+
+  private static final List<Rule> RULES_OF_POSTGRES =
+      List.of(
+          new Rule(
+              "include.unknown.datatypes",
+              "false",
+              "a change has null for a type such as name",
+              "true"),
+          new Rule(
+              "binary.handling.mode",
+              "bytes",
+              "the encoded value of a type that it does not know looks like text",
+              "bytes"));
 
   private record Rule(String name, String byDefault, String harm, List<String> sound) {
     Rule(String name, String byDefault, String harm, String... sound) {
@@ -59,15 +77,18 @@ final class RequiredSettings {
         "The store saves a source's options, so leave these out of 'settings', as `source add` does: "
             + others);
     List<String> lacks = new ArrayList<>();
-    for (Rule rule : RULES) {
+    List<Rule> rules = new ArrayList<>(RULES);
+    if (settings
+        .getOrDefault("connector.class", "")
+        .toLowerCase(Locale.ROOT)
+        .contains("postgres")) {
+      rules.addAll(RULES_OF_POSTGRES);
+    }
+    for (Rule rule : rules) {
       String value = settings.getOrDefault(rule.name, rule.byDefault);
       if (rule.sound.stream().noneMatch(value::equalsIgnoreCase)) {
         lacks.add("- %s=%s, or %s".formatted(rule.name, rule.sound.get(0), rule.harm));
       }
-    }
-    if (settings.getOrDefault("connector.class", "").toLowerCase(Locale.ROOT).contains("postgres")
-        && !Boolean.parseBoolean(settings.get("include.unknown.datatypes"))) {
-      lacks.add("- include.unknown.datatypes=true, or a change has null for a type such as name");
     }
     if (Stream.of(settings.getOrDefault("transforms", "").split(",", -1))
         .map(name -> settings.getOrDefault("transforms." + name.strip() + ".type", ""))

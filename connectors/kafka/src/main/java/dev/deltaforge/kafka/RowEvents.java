@@ -102,8 +102,7 @@ final class RowEvents {
     List<String> spelled = new ArrayList<>();
     for (String field : fields) {
       String column = row.value().nameInAnyCase(field);
-      boolean hasSpellings =
-          column != null && row.type().child(column).hasSpellings(row.value().required(column));
+      boolean hasSpellings = column != null && row.type().child(column).hasSpellings();
       (hasSpellings ? spelled : plain).add(field);
     }
     return hash(row, plain, ROW_BYTES)

@@ -168,6 +168,18 @@ class MessageConverterTest {
     assertThatThrownBy(() -> typed("text", type, twice)).hasMessageContaining("show twice");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'op':'c','after':{'id':1,'text':'KDEseCk='}}",
+        "{'op':'d','before':{'id':1}}",
+        "{'schema':null,'payload':{'op':'r','after':{'id':1}}}"
+      })
+  void anEventWithoutItsSchemaStopsTheSource(String event) {
+    assertThat(converter.convert(new ConsumerRecord<>("t", 3, 5, json("1"), json(event))).refusal)
+        .hasMessageContainingAll("no schema", "schemas.enable=true", "submit a snapshot");
+  }
+
   @Test
   void bytesDoNotFillAString() {
     assertThatThrownBy(() -> typed("text", "'type':'bytes'", "'aGk='"))
@@ -347,8 +359,12 @@ class MessageConverterTest {
     return new String(change.line, UTF_8).replace('"', '\'');
   }
 
+  /** Gives a bare event a schema, which names no column. */
   static ConsumerRecord<byte[], byte[]> message(String key, String value) {
-    return new ConsumerRecord<>("topic", 3, 5, json(key), json(value));
+    boolean isBareEvent = value != null && value.matches("(?s)\\{ ?'(op|before|after)'.*");
+    String sent =
+        isBareEvent ? "{'schema':{'type':'struct','fields':[]},'payload':" + value + "}" : value;
+    return new ConsumerRecord<>("topic", 3, 5, json(key), json(sent));
   }
 
   private static byte[] json(String text) {

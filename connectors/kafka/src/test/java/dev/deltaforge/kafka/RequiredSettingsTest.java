@@ -27,6 +27,7 @@ class RequiredSettingsTest {
     "snapshot.mode,no_data,snapshot.mode=initial",
     "value.converter,,value.converter=org",
     "value.converter.replace.null.with.default,,replace.null.with.default=false",
+    "value.converter.schemas.enable,false,value.converter.schemas.enable=true",
     "connector.class,io.debezium.connector.postgresql.PostgresConnector,unknown.datatypes=true",
     "transforms,'route, flat',ExtractNewRecordState"
   })
@@ -36,6 +37,21 @@ class RequiredSettingsTest {
     settings.compute(name, (key, old) -> value);
     assertThatThrownBy(() -> RequiredSettings.check(Json.WIRE.tree(settings).toString()))
         .hasMessageContaining(advice);
+  }
+
+  @Test
+  void onlyPostgresMustSendBytesAsBytes() {
+    String hex =
+        SOUND.replace(
+            "{",
+            """
+            {"connector.class": "%s", "include.unknown.datatypes": true, "binary.handling.mode": "hex",""");
+    RequiredSettings.check(DebeziumSettings.optionFor(hex.formatted("MySqlConnector")));
+    assertThatThrownBy(
+            () ->
+                RequiredSettings.check(
+                    DebeziumSettings.optionFor(hex.formatted("PostgresConnector"))))
+        .hasMessageContaining("binary.handling.mode=bytes");
   }
 
   @Test

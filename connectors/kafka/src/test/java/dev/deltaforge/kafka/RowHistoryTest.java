@@ -229,9 +229,7 @@ class RowHistoryTest {
       textBlock =
           """
           double | 1.23457 | 1.2345678
-          `` | 1.23457 | 1.2345678
-          `` | '[1, 2]' | '[1,2]'
-          `` | '2027-01-02T03:04:05.12Z' | '2027-01-02T03:04:05.120000Z'
+          string','name':'io.debezium.data.Json | '[1, 2]' | '[1,2]'
           string','name':'io.debezium.time.ZonedTimestamp | '2027-01-02T03:04:05.12Z' | '2027-01-02T03:04:05.120000Z'
           """)
   void aSnapshotMaySpellAValueOtherwiseThanTheLog(String schema, String read, String logged) {

@@ -136,13 +136,9 @@ class DebeziumIT {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"true", "false"})
+  @Test
   void ordinaryChangesNeverStopTheSource(
-      boolean schemas,
-      @TempDir Path databaseHome,
-      @TempDir Path kafkaHome,
-      @TempDir Path connectHome)
+      @TempDir Path databaseHome, @TempDir Path kafkaHome, @TempDir Path connectHome)
       throws Exception {
     try (var postgres = new PostgresServer(databaseHome);
         var broker = new KafkaBroker(kafkaHome);
@@ -173,8 +169,7 @@ class DebeziumIT {
       String[] settings = {
         "value.converter=org.apache.kafka.connect.json.JsonConverter",
         "value.converter.replace.null.with.default=false",
-        "event.converting.failure.handling.mode=fail",
-        "value.converter.schemas.enable=" + schemas
+        "event.converting.failure.handling.mode=fail"
       };
       connect.snapshot("first", settings);
       awaitTheTable();

@@ -60,6 +60,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("ordered")
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class KafkaSourceIT {
+  private static final String INSERT = withSchema("{\"op\": \"c\", \"after\": %s}");
   private static final String KEYS_STAY = "Keys that the topic no longer has stay";
   private static KafkaBroker kafka;
 
@@ -186,7 +187,7 @@ class KafkaSourceIT {
   @ValueSource(booleans = {true, false})
   void aTablesTopicWithoutItsStartIsReadOnlyOnTheOperatorsWord(boolean skips) throws Exception {
     for (String id : List.of("a", "b", "c")) {
-      send(1, id, "{\"op\": \"c\", \"after\": %s}".formatted(book(id, "1")));
+      send(1, id, INSERT.formatted(book(id, "1")));
     }
     expire(1, 2);
     add(Map.of("format", "debezium"));
@@ -214,14 +215,13 @@ class KafkaSourceIT {
   @Test
   void aWaitingDeploymentLeavesTheLiveJobItsColumns() throws Exception {
     String withText = "String id, java.util.Optional<String> text";
-    String event = "{\"op\": \"c\", \"after\": %s}";
     library.deployBooksOf(withText);
     add(Map.of("format", "debezium"));
-    send(0, "a", event.formatted(book("a", "1")));
+    send(0, "a", INSERT.formatted(book("a", "1")));
     assertThat(synced(Resume.NONE)).isEqualTo("a=1");
 
     library.deployBooksOf("String id");
-    send(0, "b", event.formatted(book("b", "2")));
+    send(0, "b", INSERT.formatted(book("b", "2")));
     library.service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", Resume.NONE);
     library.deployBooksOf(withText);
     assertThat(published()).isEqualTo("a=1 b=2");
@@ -522,7 +522,7 @@ class KafkaSourceIT {
     if (!kind.equals("compacted")) {
       kafka.configure(topic, "cleanup.policy", "delete");
     }
-    String value = kind.equals("debezium") ? "{\"op\": \"c\", \"after\": %s}" : "%s";
+    String value = kind.equals("debezium") ? INSERT : "%s";
     add(Map.of("format", kind.equals("debezium") ? kind : "records"));
     send(0, "a", value.formatted(book("a", "1")));
     leavePositionAfterOneMessage(Map.of());
@@ -616,7 +616,8 @@ class KafkaSourceIT {
   @Test
   void noReplayOrReloadPassesAnOldRowThatTheEventsDisprove() throws Exception {
     String event =
-        "{\"op\": \"u\", \"before\": %s, \"after\": %s, \"source\": {\"connector\": \"postgresql\", \"lsn\": %d}}";
+        withSchema(
+            "{\"op\": \"u\", \"before\": %s, \"after\": %s, \"source\": {\"connector\": \"postgresql\", \"lsn\": %d}}");
     add(Map.of("format", "debezium"));
     for (int i = 1; i <= 12; i++) {
       send(0, "a", event.formatted(book("a", "" + (i - 1)), book("a", "" + i), i));
@@ -944,9 +945,24 @@ class KafkaSourceIT {
     assertThat(synced(Resume.NONE)).isEqualTo("1=old 2=new");
   }
 
+  /** MariaDB sent these events for a table whose row a then went with its parent. */
+  @Test
+  @ExpectedToFail(
+      value = "the topic equals that of a table whose row has stayed",
+      withExceptions = AssertionError.class)
+  void aRowThatAnUnloggedCascadeDeletesLeavesTheInput() throws Exception {
+    String insert =
+        withSchema(
+            "{\"op\": \"c\", \"after\": %s, \"source\": {\"connector\": \"mariadb\", \"ts_ms\": %d}}");
+    add(Map.of("format", "debezium"));
+    send(0, "a", insert.formatted(book("a", "1"), 1000));
+    send(0, "b", insert.formatted(book("b", "2"), 3000));
+    assertThat(synced(Resume.NONE)).isEqualTo("b=2");
+  }
+
   @Test
   void aTablesTopicWithoutItsStartStopsAlsoIfItWasFirstReadAsPlain() throws Exception {
-    String event = "{\"before\":null, \"op\": \"c\", \"after\": %s}";
+    String event = withSchema("{\"before\":null, \"op\": \"c\", \"after\": %s}");
     send(1, "a", event.formatted(book("a", "1")));
     expire(1, 1);
     synced(Resume.NONE);
@@ -1249,6 +1265,10 @@ class KafkaSourceIT {
     do {
       send(partition, key, value);
     } while (kafka.firstOffset(topic, partition, offset) <= offset);
+  }
+
+  private static String withSchema(String event) {
+    return "{\"schema\": {\"type\": \"struct\", \"fields\": []}, \"payload\": " + event + "}";
   }
 
   private static String book(String id, String text) {
