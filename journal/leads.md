@@ -13,8 +13,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: only a later list deletes the lists in `refetch/`. A day's lists share a folder, which HDFS limits to a million names.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
 - Read: a target that is restored to before a takeover pauses its sink.
-- Seen: an Iceberg tag from before a widening under 0.3.0 gives no rows when it is filtered on that column.
-- Read: Iceberg's `grace` trusts one clock.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
 - Read: the record budget does not stop a constructor that loops only when it is read back.
 - Read: if the live job and a build share a map with `concurrency(1)`, ticks wait for the build's whole task. A stopped `RetryingCaller` may make one call without a permit.
@@ -31,10 +29,9 @@ Suspected losses and wrong answers come first.
 
 - Read: `include.unknown.datatypes=true` adds columns to a table's events. A declared column after one then stops a Debezium source as if it had been added again.
 - Read: a tie of files stops a source even if a later file of that batch replaces the key. A PostgreSQL table that gets a comment before its first step under this release still stops the sink.
-- Read: an outside commit just after the decision of an Iceberg sink's step costs that table its tag.
 - Read: refusals and pending bytes have no budget, and the list of an old table's segments grows with the kept versions.
 - Read: a snapshot of more keys than a sixteenth of the heap holds can starve beside refetches.
-- Seen: a user's sort order stops the Iceberg sink once its column is retyped. A closed OpenSearch index makes reloads fail.
+- Seen: a closed OpenSearch index makes reloads fail.
 - Seen: a retirement that `node` refuses shows only as "not drained yet". On real hosts, `cluster status` does not count other machines' ingest processes.
 - Seen once: a worker exited with 134 at its first upload.
 
@@ -44,7 +41,6 @@ Suspected losses and wrong answers come first.
 - Read: a repeated batch can be told that it is a duplicate before its entry has a witness. That matters only if the entry's file is then lost.
 - Seen: `batches` does not name a source's files, so finding the version to roll back to takes guessing. `source add` accepts a missing folder without a warning.
 - Not tried: many large uploads at once in an ingest process of 512 MB, since each now reserves 7 MiB.
-- Read: an Iceberg catalog that is restored more than about eight versions back names deleted metadata, and its tables must be dropped.
 - Read: beside a deployment's build, a run gets a quarter of the cores, and so takes over four times as long.
 - For each upload with revisits, the leader [scans a hash of every pending line](revisit-owners.md#what-stays-on-the-leader), and one process reads all keys of a snapshot that needs a check. `backup` runs on one machine.
 - A stalled upload gets 503 if its keys change and its markers' basis expires. Sending a page again does not repair its damaged kept body.

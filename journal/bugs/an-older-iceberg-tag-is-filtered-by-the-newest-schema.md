@@ -6,12 +6,18 @@
 
 **Cause.** pyiceberg binds a filter to the newest schema. The sink had made an optional id required, which Iceberg's rules forbid. A retyped column needs a new id, which older files lack.
 
-**Fix.** A column that has been optional stays so.
+**Fix.** A column that has been optional stays so. The sink removes those of its tags in which a name has another id than in the newest schema, and their snapshots expire. It refuses a step that would do that to a user's tag or branch.
 
-**The retyped column is still open.** Its table follows the specification. Removing the older tags would take from Spark's users what they read rightly, and refusing the deployment would stop sound jobs.
+The cause lies wholly in the reader, whose `ArrowScan` binds to `table_metadata.schema()`: a table that pyiceberg 0.11.1 wrote itself shows it too. So we twice left the retyped column open, to spare Spark's users their tags. But a missing tag is an error, and a filtered one was a wrong answer.
 
-A second attempt found the cause wholly in the reader. In a table that pyiceberg 0.11.1 wrote itself, `cents > 5` on a tag gave one row, and none once pyiceberg had dropped that column and added it again. Its `ArrowScan` binds to `table_metadata.schema()`. To keep the id under another type breaks the specification, and the older files' bounds. To add the new id to the older files needs a conversion, which the job does not give. To move the old table aside would take its grants and its users' tags along, and is not atomic.
+| option | why not |
+| --- | --- |
+| Keep the id under another type | It breaks the specification, and the older files' bounds |
+| Add the new id to the older files | That needs a conversion, which the job does not give |
+| Move the old table aside | Its grants and its users' tags go along, and it is not atomic |
+| Give the new column another name | The table would differ from the job's |
+| Remove a user's tag too | It is meant to keep its snapshot for good |
 
-**Test.** `IcebergSinkIT.aFieldThatWasOptionalStaysSoForTheOlderTags`. The open half has a script in `qa/defects/sinks`.
+**Test.** In `IcebergSinkIT`, `aFieldThatWasOptionalStaysSoForTheOlderTags` and `aReplacedColumnLeavesNoTagThatAFilterWouldMisread`. A script in `qa/defects/sinks` filters with pyiceberg.
 
-**Cost.** None.
+**Cost.** A retyped column ends its table's history for every reader. A user's tag stays as it is if an earlier release has replaced its column, or if it is made while that step runs.

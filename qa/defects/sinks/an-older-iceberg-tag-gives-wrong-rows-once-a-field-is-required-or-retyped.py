@@ -24,6 +24,7 @@ JOB = """record Item(long id, Optional<String> note, long cents) {} record Out(l
   }"""
 build("First", JOB % ("Optional<String> note, long cents", "it.note(), it.cents()"))
 build("Wider", JOB % ("Optional<String> note, long cents, long more", "it.note(), it.cents(), 1"), "Wider.jar")
+build("Sure", JOB % ("String note, long cents", 'it.note().orElse(""), it.cents()'), "Sure.jar")
 build("Other", JOB % ("String note, double cents", 'it.note().orElse(""), it.cents()'), "Other.jar")
 WANTED = {"note is null": [2], "note is not null": [1], "cents > 5": [2]}
 
@@ -37,11 +38,12 @@ def wrong_after(store, job):
     (stop := sync(store)) and (broken(stop) if store == "control" else verdict(False, f"the sink says: {stop}"))
     found = pyiceberg(f"""
 table = StaticTable.from_metadata("{WORK}/{store}-lake/deltaforge/items")
-print(json.dumps({{it: sorted(table.scan(row_filter=it).use_ref("v1").to_arrow()["id"].to_pylist())
+print(json.dumps({{}} if "v1" not in table.refs() else {{it: sorted(table.scan(row_filter=it).use_ref("v1").to_arrow()["id"].to_pylist())
                   for it in {list(WANTED)}}}))""")
+    found or job == "Other" or broken(store, "has lost its tag")
     return {it: f"{ids} in place of {WANTED[it]}" for it, ids in found.items() if ids != WANTED[it]}
 
 
 (found := wrong_after("control", "Wider")) and broken("the control gives", found)
-found = wrong_after("store", "Other")
-verdict(found, f"filters on the tag v1 give {found or 'its rows'}")
+found = wrong_after("sure", "Sure") or wrong_after("store", "Other")
+verdict(found, f"filters on the tag v1 give {found or 'its rows, or the tag is gone'}")

@@ -26,6 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.CommitFailedException;
@@ -124,6 +125,7 @@ final class IcebergSink implements Sink {
   public void begin(Step step) {
     // Nothing is made if any name is taken.
     step.tables().forEach(table -> requireFreeNames(nameOf(table), step.version()));
+    step.tables().stream().filter(step::loads).forEach(this::requireUsersTagsStayRight);
     boolean followsAFailure = note(CHECKPOINT).isPresent() && note(DECISION).isEmpty();
     if (step.before() == null || step.tables().stream().anyMatch(step::loads)) {
       prepare(
@@ -305,6 +307,26 @@ final class IcebergSink implements Sink {
           ErrorCode.BAD_USAGE,
           "The table %s has a tag or branch '%s' that this sink did not make, and leaves alone. Give it another name, or the sink leaves out version %d once there is a later one."
               .formatted(table, tag, version));
+    }
+  }
+
+  private void requireUsersTagsStayRight(SinkTable wanted) {
+    TableMetadata table = find(nameOf(wanted)).orElse(null);
+    if (table == null) {
+      return;
+    }
+    Schema next = Schemas.next(wanted.shape(), table);
+    for (String ref : table.refs().keySet()) {
+      Optional<String> column = Schemas.replacedAt(ref, table, next);
+      if (column.isPresent()
+          && !ref.equals(SnapshotRef.MAIN_BRANCH)
+          && SnapshotWriter.isForeign(table, ref)
+          && Schemas.replacedAt(ref, table, table.schema()).isEmpty()) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            "The job replaces the column '%s' of the table %s, after which pyiceberg would filter your tag or branch '%s' wrongly. The table was left as it is. Remove '%3$s', give the job's field a new name, or add the sink with another prefix."
+                .formatted(column.get(), nameOf(wanted), ref));
+      }
     }
   }
 

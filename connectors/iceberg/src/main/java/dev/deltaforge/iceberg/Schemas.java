@@ -4,8 +4,10 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.formats.export.ParquetSink;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -74,6 +76,37 @@ final class Schemas {
     return written != null
         && TypeUtil.indexByName(written.asStruct())
             .equals(TypeUtil.indexByName(table.schema().asStruct()));
+  }
+
+  /**
+   * Returns a column of a tag or branch whose name has another id in the newest schema. pyiceberg
+   * would filter it as if it had only nulls.
+   */
+  static Optional<String> replacedAt(String ref, TableMetadata table, Schema newest) {
+    Integer id = table.snapshot(table.ref(ref).snapshotId()).schemaId();
+    return Optional.ofNullable(id)
+        .map(table.schemasById()::get)
+        .flatMap(it -> replacedIn(it.asStruct(), newest.asStruct()));
+  }
+
+  /** No filter reaches into a list or a map, and one may ignore the case of names. */
+  private static Optional<String> replacedIn(Types.StructType older, Types.StructType newest) {
+    for (Types.NestedField old : older.fields()) {
+      Types.NestedField now =
+          newest.fields().stream()
+              .filter(it -> it.name().equalsIgnoreCase(old.name()))
+              .min(Comparator.comparing(it -> !it.name().equals(old.name())))
+              .orElse(old);
+      if (now.fieldId() != old.fieldId()) {
+        return Optional.of(old.name());
+      } else if (old.type().isStructType() && now.type().isStructType()) {
+        Optional<String> inner = replacedIn(old.type().asStructType(), now.type().asStructType());
+        if (inner.isPresent()) {
+          return Optional.of(old.name() + "." + inner.get());
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Gives a Parquet file's columns the ids by which Iceberg finds them. */

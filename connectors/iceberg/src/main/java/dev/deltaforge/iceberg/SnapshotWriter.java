@@ -19,6 +19,7 @@ import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.deletes.BaseDVFileWriter;
 import org.apache.iceberg.io.OutputFileFactory;
@@ -52,9 +53,7 @@ record SnapshotWriter(Draft draft, Decision decision, Decision.Part part) {
         Map.of(VERSION, Long.toString(decision.version()), VERSION_ID, decision.versionId());
     if (part.replaces()) {
       if (!Schemas.fits(part.shape(), draft.current())) {
-        Schema schema = Schemas.next(part.shape(), draft.current());
-        int lastId = Math.max(schema.highestFieldId(), draft.current().lastColumnId());
-        draft.edit(it -> it.setCurrentSchema(schema, lastId));
+        changeSchema(Schemas.next(part.shape(), draft.current()));
       }
       draft.replaceRows(added(), summary);
     } else {
@@ -69,6 +68,20 @@ record SnapshotWriter(Draft draft, Decision decision, Decision.Part part) {
       newTags++;
     }
     keepTags(decision.sameHistory() ? versionsKept : newTags);
+  }
+
+  /** A user's sort order or partitioning, which the sink never follows, goes with its column. */
+  private void changeSchema(Schema schema) {
+    TableMetadata table = draft.current();
+    if (table.sortOrder().fields().stream()
+        .anyMatch(it -> schema.findField(it.sourceId()) == null)) {
+      draft.edit(it -> it.setDefaultSortOrder(SortOrder.unsorted()));
+    }
+    if (table.spec().fields().stream().anyMatch(it -> schema.findField(it.sourceId()) == null)) {
+      draft.edit(it -> it.setDefaultPartitionSpec(PartitionSpec.unpartitioned()));
+    }
+    int lastId = Math.max(schema.highestFieldId(), table.lastColumnId());
+    draft.edit(it -> it.setCurrentSchema(schema, lastId));
   }
 
   private void changeRows(Map<String, String> summary) throws IOException {
@@ -146,14 +159,23 @@ record SnapshotWriter(Draft draft, Decision decision, Decision.Part part) {
         .map(file -> file.describe(draft.io()));
   }
 
-  /** Removes all but the newest of the sink's tags. Those that users have made stay. */
+  /**
+   * Removes all but the newest of the sink's tags, and those with a {@linkplain Schemas#replacedAt
+   * replaced column}. Those that users have made stay.
+   */
   private void keepTags(int count) {
     TableMetadata table = draft.current();
     Function<String, Snapshot> snapshotOf = tag -> table.snapshot(table.ref(tag).snapshotId());
-    table.refs().keySet().stream()
-        .filter(tag -> !isForeign(table, tag))
-        .sorted(Comparator.comparingLong(tag -> -snapshotOf.apply(tag).sequenceNumber()))
-        .skip(count)
-        .forEach(tag -> draft.edit(it -> it.removeRef(tag)));
+    List<String> own =
+        table.refs().keySet().stream()
+            .filter(tag -> !isForeign(table, tag))
+            .sorted(Comparator.comparingLong(tag -> -snapshotOf.apply(tag).sequenceNumber()))
+            .toList();
+    for (int i = 0; i < own.size(); i++) {
+      String tag = own.get(i);
+      if (i >= count || Schemas.replacedAt(tag, table, table.schema()).isPresent()) {
+        draft.edit(it -> it.removeRef(tag));
+      }
+    }
   }
 }

@@ -37,7 +37,8 @@ record Sweeper(TableMetadata table, TableFolder folder) {
 
   /**
    * Deletes the files that were listed as unused at least {@code grace} ago and still are, and
-   * lists the other unused ones. A listed file is in use again if a catalog has been restored.
+   * lists the other unused ones. A listed file is in use again if a catalog has been restored. This
+   * machine's clock and the storage's must both say so, since another machine made the list.
    */
   void deleteUnused(Duration grace) {
     Storage storage = folder.storage();
@@ -45,8 +46,11 @@ record Sweeper(TableMetadata table, TableFolder folder) {
     long now = System.currentTimeMillis();
     List<String> lists = pathsIn(TableFolder.PRIVATE).filter(it -> it.startsWith(prefix)).toList();
     Set<String> listed = new HashSet<>();
+    String newest =
+        TableFolder.METADATA + "/" + Folders.nameOf(table.currentSnapshot().manifestListLocation());
     for (String list : lists) {
-      if (now - Long.parseLong(list.substring(prefix.length())) < grace.toMillis()) {
+      if (now - Long.parseLong(list.substring(prefix.length())) < grace.toMillis()
+          || Duration.ofNanos(writtenNanos(newest) - writtenNanos(list)).compareTo(grace) < 0) {
         return;
       }
       folder
@@ -62,6 +66,10 @@ record Sweeper(TableMetadata table, TableFolder folder) {
     storage.delete(unusedByListed.get(true));
     storage.delete(lists);
     storage.putIfAbsent(prefix + now, String.join("\n", unusedByListed.get(false)).getBytes(UTF_8));
+  }
+
+  private long writtenNanos(String path) {
+    return folder.storage().status(path).orElseThrow().modifiedNanos();
   }
 
   private Set<String> usedNames() {

@@ -290,6 +290,24 @@ class IcebergFolderIT {
     compare(library.export(), "main");
   }
 
+  @Test
+  void aSweeperWithASlowClockShortensNoGrace() throws IOException {
+    add(lake, Map.of("versions", "1"));
+    library.publish("a", "red");
+    sync();
+    List<Path> first = files("books/data", ".parquet");
+
+    for (int step = 0; step < 2 * STEPS_BETWEEN_SWEEPS; step++) {
+      library.sync("lake", /* reload= */ true, null);
+      for (Path file : files("books/_deltaforge", "")) {
+        Files.move(file, Path.of(file.toString().replaceFirst("unused-\\d+$", "unused-1000")));
+      }
+    }
+
+    assertThat(files("books/_deltaforge", "unused-1000")).hasSize(1);
+    assertThat(first).isNotEmpty().allMatch(Files::exists);
+  }
+
   /** So it is if a frozen process wakes in a restored lake, writes its file, and dies. */
   @Test
   void aSnapshotOfAnotherVersionUnderTheSameStepIsNotBuiltOn() throws IOException {

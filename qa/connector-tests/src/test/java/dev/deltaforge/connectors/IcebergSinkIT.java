@@ -19,6 +19,8 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IcebergSinkIT extends SinkContract<IcebergCatalog> {
   private static final int MESSAGES_UNTIL_A_RELOAD_HAS_BEGUN = 6;
@@ -78,10 +80,89 @@ class IcebergSinkIT extends SinkContract<IcebergCatalog> {
       library.publish("a" + ids.size(), "red");
       syncAndCompare();
       ids.add(server.table(name + "books").schema().findField("size").fieldId());
+      if (isWide) {
+        assertThat(server.rows(name + "books", "v1")).hasSize(1);
+      }
     }
 
     assertThat(ids.get(1)).isEqualTo(ids.get(0)).isNotEqualTo(ids.get(2));
-    assertThat(server.rows(name + "books", "v1")).hasSize(1);
+  }
+
+  @Test
+  void aReplacedColumnLeavesNoTagThatAFilterWouldMisread() throws Exception {
+    add();
+    library.publish("a", "red");
+    library.deploy(
+        "sized",
+        (pipeline, books) ->
+            pipeline.output("books", books.map(Sized.class, SinkContract::sized), "id"));
+    sync(false);
+    library.publish("b", "hen");
+    sync(false);
+    var books = server.table(name + "books");
+    books.manageSnapshots().createTag("audit", books.currentSnapshot().snapshotId()).commit();
+
+    publishSizeAsText();
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("'audit'", "'size'");
+    assertThat(tags("books")).containsExactly(1L, 2L);
+    books.manageSnapshots().removeTag("audit").commit();
+    syncAndCompare();
+
+    assertThat(tags("books")).as("v1 has no such column").containsExactly(1L, 3L);
+    assertThat(server.table(name + "books").snapshots()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aUsersSortOrderOrPartitioningGoesWithItsColumn(boolean sorts) throws Exception {
+    add();
+    library.deploy(
+        "sized",
+        (pipeline, books) ->
+            pipeline.output("books", books.map(Sized.class, SinkContract::sized), "id"));
+    library.publish("a", "red");
+    sync(false);
+    var books = server.table(name + "books");
+    (sorts ? books.replaceSortOrder().asc("size") : books.updateSpec().addField("size")).commit();
+    library.publish("b", "hen");
+    syncAndCompare();
+
+    publishSizeAsText();
+    syncAndCompare();
+    library.publish("a", "grey");
+    syncAndCompare();
+  }
+
+  private void publishSizeAsText() throws IOException {
+    record Worded(String id, String text, String size) {}
+    library.deploy(
+        "worded",
+        (pipeline, books) ->
+            pipeline.output(
+                "books",
+                books.map(Worded.class, it -> new Worded(it.id(), it.text(), "big")),
+                "id"));
+    library.publish("c", "fox");
+  }
+
+  @Test
+  void aCommitFromOutsideJustAfterTheDecisionCostsNoTag() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    library.publish("a", "grey");
+    Gate.Hold hold = holdOnceRowsAreSent();
+    CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
+    hold.reached().join();
+    server.table(name + "words").newAppend().commit();
+    hold.isDelivered().complete(true);
+    assertThatThrownBy(step::join).hasMessageContaining(name);
+
+    library.publish("a", "blue");
+    syncAndCompare();
+
+    assertThat(tags("words")).containsExactly(1L, 2L, 3L).isEqualTo(tags("books"));
+    assertThat(server.rows(name + "words", "v2").toString()).contains("grey");
   }
 
   @Test

@@ -104,7 +104,7 @@ final class SinkConnector implements Connector {
     new ConnectorRegistry(store).pause(spec);
     return new DeltaForgeException(
         ErrorCode.BAD_USAGE,
-        "Another store has taken over the target of the sink '%s', so it is paused here. `sink sync` takes the target back."
+        "Another store has taken over the target of the sink '%s', or the target was restored to that store's time. So the sink is paused here. `sink sync` takes the target back."
             .formatted(spec.name()));
   }
 

@@ -14,6 +14,7 @@ import dev.deltaforge.store.read.KeyChanges;
 import dev.deltaforge.store.read.Projection;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,7 @@ final class StepPlanner {
   private final long number;
   private final Version destination;
   private final List<Feed> feeds = new ArrayList<>();
+  private final Set<SinkTable> present = new HashSet<>();
 
   /**
    * Reads the head after the checkpoint, so that no step leads back to an earlier version.
@@ -66,7 +68,11 @@ final class StepPlanner {
     saved = sink.checkpoint().orElse(null);
     before = saved == null ? Checkpoint.ofEmptyTarget() : Checkpoint.parse(saved);
     number = before.step() + 1;
-    destination = nextVersion(Math.max(passed, before.held().version()));
+    long held = before.held().version();
+    destination =
+        passed < held && owesHeldVersion()
+            ? store.version(held)
+            : nextVersion(Math.max(passed, held));
   }
 
   /** Returns the version that the step leads to. */
@@ -149,6 +155,44 @@ final class StepPlanner {
     return Optional.of(new Plan(step, feeds, sink.writesFiles()));
   }
 
+  /**
+   * Returns whether a target that keeps versions lacks a table of the held one, as after a commit
+   * from outside. It then gets that version again, or the table would never have it.
+   */
+  private boolean owesHeldVersion() throws Exception {
+    long lag = store.head().number() - before.held().version();
+    if (lag == 0 || lag >= sink.versionsKept() || !keepsHeldVersion()) {
+      return false;
+    }
+    for (Table table : store.version(before.held().version()).tables()) {
+      List<String> fields = spec.fields().getOrDefault(table.name(), List.of());
+      Optional<SinkTable> copy =
+          table.shape().names().containsAll(fields) ? copyOf(table) : Optional.empty();
+      if (copy.isPresent() && !has(copy.get())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the table as the checkpoint names it, if that has its layout. */
+  private Optional<SinkTable> copyOf(Table table) {
+    Checkpoint.Copy copy = before.tables().get(table.name());
+    return Optional.ofNullable(copy)
+        .map(
+            it ->
+                new SinkTable(
+                    table.name(), shapeOf(spec, table), table.keyFields(), it.generation()))
+        .filter(it -> it.layout().equals(copy.layout()));
+  }
+
+  private boolean has(SinkTable table) throws Exception {
+    if (!present.contains(table) && sink.has(table)) {
+      present.add(table);
+    }
+    return present.contains(table);
+  }
+
   private Version nextVersion(long passed) {
     Version head = store.head();
     long choices = Math.min(sink.versionsKept(), head.number() - passed);
@@ -172,21 +216,19 @@ final class StepPlanner {
 
   private SinkTable plan(Table table, List<Version> bases) throws Exception {
     Shape.Struct shape = shapeOf(spec, table);
-    Checkpoint.Copy copy = before.tables().get(table.name());
-    if (copy != null
+    SinkTable kept = copyOf(table).orElse(null);
+    if (kept != null
         && !bases.isEmpty()
-        && bases.stream().allMatch(base -> hasLayoutOf(base, table))) {
-      var kept = new SinkTable(table.name(), shape, table.keyFields(), copy.generation());
-      if (kept.layout().equals(copy.layout()) && sink.has(kept)) {
-        for (Version base : bases) {
-          if (!base.table(table.name()).digest().equals(table.digest())) {
-            KeyChanges changes =
-                KeyChanges.of(store, table, shape, base.number(), destination.number());
-            feeds.add(new Feed(kept, changes, base.number() == before.held().version()));
-          }
+        && bases.stream().allMatch(base -> hasLayoutOf(base, table))
+        && has(kept)) {
+      for (Version base : bases) {
+        if (!base.table(table.name()).digest().equals(table.digest())) {
+          KeyChanges changes =
+              KeyChanges.of(store, table, shape, base.number(), destination.number());
+          feeds.add(new Feed(kept, changes, base.number() == before.held().version()));
         }
-        return kept;
       }
+      return kept;
     }
     var loaded = new SinkTable(table.name(), shape, table.keyFields(), number);
     feeds.add(new Feed(loaded, KeyChanges.of(store, table, shape, 0, destination.number()), true));
