@@ -74,3 +74,11 @@ SELECT o.id, s.staff FROM orders o LEFT JOIN shops s ON s.id = o.id AND CASE WHE
 SELECT id, (SELECT staff FROM shops GROUP BY staff ORDER BY COUNT(*) * o.qty, staff LIMIT 1) FROM orders o
 SELECT id, CASE WHEN qty > 1000 THEN (SELECT MAX(n) FROM (SELECT 9 / COUNT(*) AS n FROM shops WHERE staff < 0) x) END FROM orders
 SELECT o.id, CASE WHEN o.qty <> 0 THEN CASE WHEN o.customer NOT IN (SELECT CASE WHEN t3.v > 100000 THEN (SELECT MIN(9 / t7.qty + 0 * COALESCE(t6.customer, 0)) FROM customers t6 RIGHT JOIN orders t7 ON 9 / t6.customer = 9 / t7.id) ELSE -1 END FROM (SELECT 20 / (COUNT(t1.age) + 1) AS v FROM customers t1) t3 WHERE t3.v = CASE WHEN o.id > 100000 THEN CASE WHEN o.id IN (SELECT 9 / t5.staff FROM orders t4 FULL JOIN shops t5 ON t4.customer = t5.staff) THEN 1 ELSE 0 END END) THEN 1 ELSE 0 END ELSE -1 END FROM orders o
+SELECT n1, n2, SUM(n) AS n, (SELECT MAX(staff) - g.n1 FROM shops) FROM (SELECT customer AS n1, qty AS n2, cents AS n FROM orders) g GROUP BY n2, n1
+SELECT n1, n2 FROM (SELECT customer AS n1, qty AS n2 FROM orders) g GROUP BY n2, n1 HAVING EXISTS (SELECT 1 FROM shops s WHERE s.id IN (SELECT customer FROM customers WHERE customer = g.n1))
+SELECT a AS b, b AS a FROM (SELECT customer AS a, qty AS b FROM orders) g GROUP BY g.b, g.a HAVING EXISTS (SELECT 1 FROM shops s WHERE s.id IN (SELECT customer FROM customers WHERE customer = g.a))
+SELECT qty, COUNT(*), (SELECT MAX(staff) - o.qty FROM shops) FROM orders o GROUP BY qty
+SELECT s.id, o.id, (SELECT MAX(age) - o.id FROM customers) FROM orders o JOIN shops s USING (city) GROUP BY s.id, o.id
+SELECT id, CASE WHEN qty > 1000 THEN (SELECT MAX((SELECT o.id FROM orders o WHERE o.id > s.id)) FROM shops s) END FROM orders
+SELECT id, CASE WHEN qty > 1000 THEN (SELECT MAX(SUBSTRING(city, 1, staff - 100)) FROM shops) END FROM orders
+SELECT id, CASE WHEN qty > 1000 THEN (SELECT COUNT(*) FROM shops WHERE staff = (SELECT c.age FROM customers c)) END FROM orders

@@ -26,11 +26,12 @@ import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.util.Litmus;
 
 /**
- * Copies a query so that Calcite has no name left to interpret. Each table gets an alias that no
- * other has, and each column names its table. Stars, USING, NATURAL and aliases are written out.
+ * Copies a query so that Calcite has no name left to interpret. Each table and column gets an alias
+ * that no other has, and each column names its table. Stars, USING, NATURAL and aliases are written
+ * out.
  *
  * @param tables the columns of each table, view and WITH query in reach
- * @param taken the tables' aliases so far
+ * @param taken the aliases so far
  */
 record Binder(Map<String, List<Output>> tables, Set<String> taken) {
   /** A column of a table or query, which Calcite knows as {@code inner}. */
@@ -131,10 +132,9 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
     List<Column> items = new ArrayList<>();
     var list = new SqlNodeList(at);
     List<Output> columns = new ArrayList<>();
-    Set<String> inners = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     for (SqlNode item : written.getSelectList()) {
       for (Column column : columnsOf(item, names)) {
-        String inner = unique(column.isNamed() ? column.name() : "column", inners);
+        String inner = unique(column.isNamed() ? column.name() : "column", taken);
         SqlNode value = column.at(item).node();
         list.add(SqlStdOperatorTable.AS.createCall(at, value, new SqlIdentifier(inner, at)));
         columns.add(new Output(column.name(), column.isNamed(), column.width(), inner));
@@ -261,16 +261,14 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
         parts.get(parts.size() > 1 ? 1 : 0) instanceof SqlIdentifier own ? own.getSimple() : "";
     String alias = unique(name.isEmpty() ? "subquery" : name, taken);
     List<Column> columns = new ArrayList<>();
+    List<SqlNode> operands = new ArrayList<>(List.of(query.node, new SqlIdentifier(alias, at)));
     for (Output it : renamed(query.columns, parts.stream().skip(2).toList())) {
+      String inner = unique(it.inner, taken);
+      operands.add(new SqlIdentifier(inner, at));
       columns.add(
           new Column(
-              it.name,
-              it.isNamed,
-              it.width,
-              use -> new SqlIdentifier(List.of(alias, it.inner), use)));
+              it.name, it.isNamed, it.width, use -> new SqlIdentifier(List.of(alias, inner), use)));
     }
-    List<SqlNode> operands = new ArrayList<>(List.of(query.node, new SqlIdentifier(alias, at)));
-    query.columns.forEach(it -> operands.add(new SqlIdentifier(it.inner, at)));
     SqlNode node = SqlStdOperatorTable.AS.createCall(at, operands);
     return new From(node, byName(name.isEmpty() ? Map.of() : Map.of(name, columns)), columns);
   }

@@ -3,6 +3,7 @@ package dev.deltaforge.sql;
 import dev.deltaforge.sql.Binder.Output;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.calcite.config.CalciteConnectionConfig;
 import org.apache.calcite.config.CalciteConnectionProperty;
 import org.apache.calcite.jdbc.CalciteSchema;
@@ -12,6 +13,7 @@ import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexBuilder;
@@ -52,6 +54,23 @@ final class Catalog {
 
   /** Calcite's steps for a query, and its columns. */
   record Query(RelNode rows, List<Output> columns, boolean hasGroupBy) {}
+
+  /** Gives each table's columns their aliases in the steps too, for {@link Planner#outerValue}. */
+  private static final class Converter extends SqlToRelConverter {
+    Converter(SqlValidator validator, CalciteCatalogReader reader, RelOptCluster cluster) {
+      super(null, validator, reader, cluster, Dialect::converterOf, CONVERTER);
+    }
+
+    @Override
+    protected void convertFrom(Blackboard board, SqlNode from, List<String> aliases) {
+      super.convertFrom(board, from, aliases);
+      if (aliases != null && !aliases.isEmpty()) {
+        RelNode rows = board.root();
+        var columns = rexBuilder.identityProjects(rows.getRowType());
+        board.setRoot(LogicalProject.create(rows, List.of(), columns, aliases, Set.of()), true);
+      }
+    }
+  }
 
   boolean has(String table) {
     return tables.containsKey(table);
@@ -99,7 +118,7 @@ final class Catalog {
     try {
       var cluster = RelOptCluster.create(new HepPlanner(HepProgram.builder().build()), builder);
       RelRoot root =
-          new SqlToRelConverter(null, validator, reader, cluster, Dialect::converterOf, CONVERTER)
+          new Converter(validator, reader, cluster)
               .convertQuery(
                   validator.validate(query.node()), /* needsValidation= */ false, /* top= */ true);
       SqlNode body = written instanceof SqlWith with ? with.body : written;

@@ -20,10 +20,13 @@ final class Exprs {
 
   /** The functions that are undefined for ordinary values, and not only for huge ones. */
   private static final Pattern PARTIAL =
-      Pattern.compile("Numbers\\.(defined|fit)|\\.parse|Pattern\\.compile|Texts\\.like");
+      Pattern.compile(
+          "Numbers\\.(defined|fit)|\\.parse|Pattern\\.compile|Texts\\.like|Values\\.isSingle");
 
-  private static final Pattern DIVISION =
-      Pattern.compile("Numbers\\.(divide|divisor|remainder|quotient)");
+  /** Those for which only their last operand decides that. */
+  private static final Pattern PARTIAL_IN_LAST =
+      Pattern.compile(
+          "Numbers\\.(divide|divisor|remainder|quotient)|Texts\\.(substring|extract)\\(.*\\$2");
 
   private Exprs() {}
 
@@ -166,7 +169,7 @@ final class Exprs {
     boolean isSafe =
         !(value instanceof Call call)
             || call.template().equals(NOT)
-            || call.template().startsWith("Values.");
+            || (call.template().startsWith("Values.") && !PARTIAL.matcher(call.template()).find());
     return !value.columns().isEmpty()
         && (!isSafe || value.operands().stream().anyMatch(Exprs::mayFail));
   }
@@ -177,8 +180,8 @@ final class Exprs {
       return false;
     }
     return (value instanceof Call call
-            && (DIVISION.matcher(call.template()).find()
-                ? !call.operands().get(1).columns().isEmpty()
+            && (PARTIAL_IN_LAST.matcher(call.template()).find()
+                ? !call.operands().get(call.operands().size() - 1).columns().isEmpty()
                 : PARTIAL.matcher(call.template()).find()))
         || value.operands().stream().anyMatch(Exprs::isPartial);
   }

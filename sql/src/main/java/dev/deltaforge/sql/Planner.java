@@ -22,9 +22,9 @@ import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.core.TableScan;
 import org.apache.calcite.rel.core.Values;
-import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.rex.RexCorrelVariable;
+import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
@@ -35,17 +35,7 @@ final class Planner {
   private final Map<CorrelationId, OuterRow> outerRows = new HashMap<>();
 
   /** The step that has a subquery, and the values of the row that it runs that for. */
-  private record OuterRow(RelNode step, List<Expr> values) {
-    boolean fits(List<String> names) {
-      RelNode input = step instanceof Join ? step : step.getInput(0);
-      List<String> own = withoutNumbers(input.getRowType());
-      while (input instanceof Filter) {
-        input = input.getInput(0);
-      }
-
-      return input instanceof Aggregate ? names.equals(own) : names.size() == own.size();
-    }
-  }
+  private record OuterRow(RelNode step, List<Expr> values) {}
 
   /** Returns a query's plan, or throws a {@link Refusal}. */
   Relation relation(RelNode node) {
@@ -86,21 +76,37 @@ final class Planner {
 
   /**
    * Returns a value of the outer query's row. Calcite numbers it among all the columns of a FROM
-   * clause, and does not always correct that for a GROUP BY or a part of the clause.
+   * clause, and does not always correct that for a GROUP BY or a part of the clause. So it is found
+   * by its name, which {@link Binder} has made unique.
    */
   Expr outerValue(RexCorrelVariable variable, RelDataTypeField field) {
     OuterRow row = outerRows.get(variable.id);
-    List<String> names = withoutNumbers(variable.getType());
-    if (row == null || !row.fits(names)) {
-      String name = field.getName();
+    int place =
+        row == null
+            ? -1
+            : placeOf(field.getName(), row.step instanceof Join ? row.step : row.step.getInput(0));
+    if (place < 0) {
+      String name = field.getName().replaceAll("#\\d+", "");
       throw Refusal.of("A subquery that uses the outer column " + name + " from here", name);
     }
-    return row.values.get(field.getIndex());
+    return row.values.get(place);
   }
 
-  /** Calcite numbers the names that two joined tables share. */
-  private static List<String> withoutNumbers(RelDataType row) {
-    return row.getFieldNames().stream().map(it -> it.replaceFirst("\\d+$", "")).toList();
+  /** Returns where a step's rows have a column, which may have been renamed or grouped, or -1. */
+  private static int placeOf(String column, RelNode step) {
+    int own = step.getRowType().getFieldNames().indexOf(column);
+    if (own >= 0 || step.getInputs().size() != 1) {
+      return own;
+    }
+    int below = placeOf(column, step.getInput(0));
+    if (below < 0 || step instanceof Filter) {
+      return below;
+    } else if (step instanceof Aggregate groups) {
+      return groups.getGroupSet().asList().indexOf(below);
+    }
+    return step instanceof Project project
+        ? project.getProjects().indexOf(RexInputRef.of(below, step.getInput(0).getRowType()))
+        : -1;
   }
 
   /** Returns the outer rows with a query's one row, if it is an aggregate without groups. */
