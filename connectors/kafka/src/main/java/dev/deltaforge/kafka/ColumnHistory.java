@@ -34,6 +34,12 @@ final class ColumnHistory {
     this.fields = fields;
   }
 
+  /** Returns false if the latest event that was taken is known to lack this column. */
+  static boolean mayHaveHad(String column, BatchMarks marks) {
+    return !marks.has(LATEST)
+        || marks.read(LATEST, Layout.class).names.stream().anyMatch(column::equalsIgnoreCase);
+  }
+
   void check(MessageChange change) {
     if (change.startsAnew) {
       marks.put(LATEST, "");

@@ -149,6 +149,14 @@ final class KafkaSource implements Source {
       throws IOException, InterruptedException, ExecutionException {
     Offsets from = startOf(intake, topic);
     checkPosition(intake, topic, from, to);
+    if (format.isDebezium() && intake.rewind().isEmpty() && !intake.position().isEmpty()) {
+      // A quiet topic has no batch that would check this.
+      var marks = new BatchMarks(intake::mark);
+      FilledFields.check(intake.fields(), format, from, marks);
+      if (!marks.added().isEmpty()) {
+        intake.note(intake.position(), marks.added());
+      }
+    }
     var compaction =
         new TombstoneGuard(
             intake,

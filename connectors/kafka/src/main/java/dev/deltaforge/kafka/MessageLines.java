@@ -48,6 +48,9 @@ final class MessageLines implements FileSource {
       BatchMarks marks)
       throws IOException {
     Shape.Struct fields = intake.fields();
+    if (format.isDebezium()) {
+      FilledFields.check(fields, format, from, marks);
+    }
     List<List<MessageChange>> parts = convert(intake, fields, format, batch.messages());
     var columns = new ColumnHistory(format, marks, fields.names());
     RowHistory rows = format.isDebezium() ? rowsOf(intake, marks, fields, from, hasGap) : null;

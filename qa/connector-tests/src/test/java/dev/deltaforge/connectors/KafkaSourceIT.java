@@ -120,6 +120,19 @@ class KafkaSourceIT {
   }
 
   @Test
+  void aReloadCanTakeAnOrderedInputFromNumbersToTimes() throws Exception {
+    library.deploy(Input.of("books", Library.Book.class, "id").orderedBy("seen"));
+    followCompacted(3_600_000);
+    String line = "{\"id\": \"a\", \"text\": \"%s\", \"seen\": %s}";
+    send(0, "a", line.formatted("number", 2));
+    assertThat(synced(Resume.NONE)).isEqualTo("a=number");
+    overwriteUntilCompacted(0, "a", line.formatted("time", "\"2027-01-01T00:00:00Z\""));
+
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("reset-order");
+    assertThat(synced(Resume.RELOAD, Consent.RESET_ORDER)).isEqualTo("a=time");
+  }
+
+  @Test
   void onlyItsOwnConsentLetsAReloadResetAnOrderedInput() throws Exception {
     library.deploy(Input.of("books", Library.Book.class, "id").orderedBy("seen"));
     followCompacted(3_600_000);
@@ -604,6 +617,35 @@ class KafkaSourceIT {
     stops("changed partitions", "--reload --confirm missing");
     assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("another partition");
     assertThat(library.store.accepted()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reload", "snapshot", "new column", "way back"})
+  void aFieldThatATablesEarlierEventsDidNotFillStopsTheSource(String way) throws Exception {
+    library.deployBooksOf("String id");
+    add(Map.of("format", "debezium"));
+    send(0, "a", INSERT.formatted(way.equals("new column") ? "{\"id\": \"a\"}" : book("a", "1")));
+    synced(Resume.NONE);
+
+    library.deployBooksOf("String id, java.util.Optional<String> text");
+    stops("[text]", "--reload", "absent=");
+    add(Map.of("format", "debezium", "absent", "text"));
+    if (!way.equals("way back")) {
+      assertThat(library.service.buildDeployment(status -> {})).isPresent();
+    }
+    switch (way) {
+      case "reload" -> {
+        stops("[text]");
+        assertThat(synced(Resume.RELOAD)).isEqualTo("a=1");
+      }
+      case "snapshot" -> add(Map.of("format", "debezium", "skip", "0:0"));
+      case "way back" -> library.deployBooksOf("String id");
+      default -> {}
+    }
+    for (String id : List.of("b", "c")) {
+      send(0, id, INSERT.formatted(book(id, "2")));
+      assertThat(synced(Resume.NONE)).endsWith(id + (way.equals("way back") ? "=" : "=2"));
+    }
   }
 
   @Test
@@ -1308,7 +1350,7 @@ class KafkaSourceIT {
   private String published() throws IOException {
     library.service.run(Mode.AUTO, status -> {});
     return library.export().get("books").stream()
-        .map(row -> row.get("id").asText() + "=" + row.get("text").asText())
+        .map(row -> row.get("id").asText() + "=" + row.path("text").asText())
         .sorted()
         .collect(Collectors.joining(" "));
   }
