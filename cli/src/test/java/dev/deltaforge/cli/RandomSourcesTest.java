@@ -14,10 +14,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -58,14 +58,18 @@ class RandomSourcesTest extends SourceCase {
   private Random random;
   private long clock = 10_000;
   private Path next;
+  private boolean hasSortedNames;
 
-  static LongStream seeds() {
-    return Seeds.of(4, 200);
+  static Stream<Arguments> seeds() {
+    return Seeds.of(4, 200)
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void bothInputsEqualTheModel(long seed) throws IOException {
+  void bothInputsEqualTheModel(long seed, boolean sortedNames) throws IOException {
+    hasSortedNames = sortedNames;
     random = new Random(seed * 7919);
     addAgain();
     addOther();
@@ -86,15 +90,13 @@ class RandomSourcesTest extends SourceCase {
   /** Of the files that land in one second, the later has the later name. */
   private void addAgain() {
     json("source", "remove", store, "in");
-    json(
-        "source",
-        "add",
-        store,
-        "in",
-        "--from",
-        drop,
-        "--option=repeats=skip",
-        "--option=sorted_names=true");
+    List<Object> words =
+        new ArrayList<>(
+            List.of("source", "add", store, "in", "--from", drop, "--option=repeats=skip"));
+    if (hasSortedNames) {
+      words.add("--option=sorted_names=true");
+    }
+    json(words.toArray());
   }
 
   private void check() {
@@ -144,8 +146,21 @@ class RandomSourcesTest extends SourceCase {
 
   private void landTogether() throws IOException {
     long time = ++clock;
+    Set<String> keys = new HashSet<>();
+    boolean disagree = false;
     for (int more = random.nextInt(1, 4); more > 0; more--) {
-      count(land(time));
+      Content file = land(time);
+      count(file);
+      // No value is used twice.
+      Set<String> own = new HashSet<>(List.of(file.items.split("=\\d+ ?")));
+      disagree |= own.stream().anyMatch(keys::contains);
+      keys.addAll(own);
+    }
+    if (disagree && !hasSortedNames) {
+      int before = accepted(store);
+      sync(store).failed(2, "different records of one key");
+      assertThat(accepted(store)).isEqualTo(before);
+      sync(store, "--replay", CHANGED).succeeded();
     }
   }
 

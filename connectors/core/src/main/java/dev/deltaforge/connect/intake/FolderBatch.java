@@ -65,7 +65,7 @@ final class FolderBatch {
     } else if (intake.choice() == Resume.REPLAY) {
       toRead.add(entry);
     } else if (intake.choice() != Resume.SKIP) {
-      accept();
+      acceptBefore(entry);
       throw stop(
           entry.kind() == Kind.CHANGED && entry.mark().fitsAFile()
               ? "%s has changed since it was taken, so the source has stopped. `source sync --replay --confirm changed` takes all changed files as new data, and `source sync --skip --confirm changed` goes on without their changes."
@@ -84,6 +84,12 @@ final class FolderBatch {
         || (repeats == RepeatPolicy.STOP
             && toRead.isEmpty()
             && marks.lastPlace().equals(Optional.of(mark.place())));
+  }
+
+  /** Leaves out the files that are tied with one that must wait, so that they stay in one batch. */
+  void acceptBefore(Entry waiting) throws IOException {
+    toRead.removeIf(it -> mayBeTied(it.place()) && it.place().equals(waiting.place()));
+    accept();
   }
 
   /** Has the files so far accepted, if there are any. */

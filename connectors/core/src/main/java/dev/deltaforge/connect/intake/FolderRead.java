@@ -113,7 +113,7 @@ final class FolderRead {
       Place end = first.get(first.size() - 1).place();
       FolderQueue second = list(after);
       List<Entry> due =
-          second.entries().stream().takeWhile(it -> it.place().compareTo(end) <= 0).toList();
+          withWholeTies(second).stream().takeWhile(it -> it.place().compareTo(end) <= 0).toList();
       Readiness stop = takeOrKeepPlaces(due, second.entries());
       if (stop == Readiness.CHANGING || due.isEmpty()) {
         outdated++;
@@ -123,6 +123,18 @@ final class FolderRead {
         return;
       }
     }
+  }
+
+  /** A full queue may lack files of its last time, so the next one begins with that time. */
+  private List<Entry> withWholeTies(FolderQueue queue) {
+    List<Entry> all = queue.entries();
+    if (!queue.isFull()) {
+      return all;
+    }
+    Place last = all.get(all.size() - 1).place();
+    return batch.mayBeTied(last) && !all.get(0).place().equals(last)
+        ? all.stream().takeWhile(it -> !it.place().equals(last)).toList()
+        : all;
   }
 
   private FolderQueue list(Entry after) {
@@ -189,7 +201,7 @@ final class FolderRead {
 
   private void stopAt(List<Entry> rest, Readiness state) throws IOException {
     String path = rest.get(0).path();
-    batch.accept();
+    batch.acceptBefore(rest.get(0));
     if (state == Readiness.UNSEEN) {
       throw new DeltaForgeException(
           ErrorCode.BAD_INPUT,

@@ -174,6 +174,18 @@ class FolderOrderTest extends FolderCase {
   }
 
   @Test
+  void norDoesOneThatAChangedFileEnds() throws IOException {
+    write("part-5.jsonl", "b=1", 1);
+    synced();
+    write("part-10.jsonl", "a=10", 2);
+    write("part-5.jsonl", "b=22", 2);
+    write("part-9.jsonl", "a=9", 2);
+
+    assertThat(refusal()).contains("part-5.jsonl has changed");
+    assertThat(refusal(SKIP, CHANGED)).contains("different records");
+  }
+
+  @Test
   void filesOfOneTickOfTheClockAreNotTakenByName() throws IOException {
     for (int part : List.of(9, 10)) {
       Path file = Files.write(drop.resolve("part-" + part + ".jsonl"), lines("a=" + part));
