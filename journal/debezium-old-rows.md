@@ -44,7 +44,8 @@ Each event costs two hashes and a lookup, and each key that was ever seen keeps 
 
 ## What it does not see
 
-- **A dropped partition.** PostgreSQL logs none of its rows, so the topic has the bytes of one whose rows were never touched again. `DebeziumIT.theRowsOfADroppedPartitionLeaveTheInput` shows it. The same holds for a rewrite that keeps a column's type and place, until a rewritten row changes. We gave three equal tables a dropped partition, such a rewrite and nothing, and then one insert each. Their topics had the same rows and schemas, even with `column.propagate.source.type` and transactions' metadata. Only a query of the database could tell them apart. MariaDB logs no row of a foreign key's cascade either.
+- **A dropped partition.** PostgreSQL logs none of its rows, so the topic has the bytes of one whose rows were never touched again. `DebeziumIT.theRowsOfADroppedPartitionLeaveTheInput` shows it. The same holds for a rewrite that keeps a column's type and place, until a rewritten row changes. We gave three equal tables a dropped partition, such a rewrite and nothing, and then one insert each. Their topics had the same rows and schemas, even with `column.propagate.source.type` and transactions' metadata. Only a query of the database could tell them apart.
+- **A foreign key's cascade in MariaDB,** which logs only the parent's row. In the trial, a child's topic had its snapshot and a later insert, and no event for the row that a cascade had deleted in between. A table whose parent row stays gives the same two events. `KafkaSourceIT.aRowThatAnUnloggedCascadeDeletesLeavesTheInput` shows it.
 - **A JSON that is not the connector's,** as after the connector was edited.
 - **A key without a mark.** Marks begin anew after an upgrade from format 8, a skip from offset 0 or of an unreadable message, a change of the input's fields, a gap from compaction, and in a reload of more new events than a sixteenth of the heap can mark. The key's next event then passes unchecked.
 - **Outside PostgreSQL, an event with no later time** than its key's last one. MariaDB's times are whole seconds.

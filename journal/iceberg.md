@@ -37,7 +37,7 @@ If its step's number had been used again, the sink built on those rows for good.
 - The checkpoint names the version's id beside the step, and a table with another id is loaded again.
 
 In a bucket, a writer that freezes just between its check and its write still shows its file for a moment, or until the next version if it then dies. That snapshot has the right rows for its tag, or lacks its files.
-[A staged file](bugs/a-frozen-iceberg-writer-shows-an-older-snapshot.md) closes that gap in a folder. The rest is [a known issue](../README.md#known-issues), which `FolderWarehouseTest` shows.
+[A staged file](bugs/a-frozen-iceberg-writer-shows-an-older-snapshot.md) closes that gap in a folder. [A bucket needs a catalog](iceberg-commits-in-buckets.md).
 
 Iceberg refuses to expire the snapshots of a table with `gc.enabled=false`, which stopped the sink. Such a table now keeps all its snapshots and files.
 

@@ -12,26 +12,20 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
 - Read: only a later list deletes the lists in `refetch/`. A day's lists share a folder, which HDFS limits to a million names.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
-- Read: a target that is restored to before a takeover pauses its sink.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
 - Read: the record budget does not stop a constructor that loops only when it is read back.
 - Read: if the live job and a build share a map with `concurrency(1)`, ticks wait for the build's whole task. A stopped `RetryingCaller` may make one call without a permit.
-- Read: an expired topic of several partitions, which another partitioner than Java's wrote, asks for consent before its first read.
-- Read: a delete before an incremental snapshot still stops a Debezium source, if the events have no schema or the old row no nullable value.
 - Read: a task that runs alone after a caught lack of memory waits only 10 s for the job's stray threads.
 - Read: this release's `cancel` first asks for a route that a server of 0.4.0 lacks.
-- Read: a source's snapshot has no `--reset-order`, so a table whose order column changes between times and numbers may stop it for good.
 - Seen: after a loss of power, clean-up kept old versions for six minutes. A dead process's lease would explain it.
 
 ## From the trials of 0.4.0 and of its fixes
 
 Suspected losses and wrong answers come first.
 
-- Read: `include.unknown.datatypes=true` adds columns to a table's events. A declared column after one then stops a Debezium source as if it had been added again.
-- Read: a tie of files stops a source even if a later file of that batch replaces the key. A PostgreSQL table that gets a comment before its first step under this release still stops the sink.
 - Read: refusals and pending bytes have no budget, and the list of an old table's segments grows with the kept versions.
 - Read: a snapshot of more keys than a sixteenth of the heap holds can starve beside refetches.
-- Seen: a closed OpenSearch index makes reloads fail.
+- Read: over 100,000 new files of one time are compared only within each 100,000, and otherwise taken by name.
 - Seen: a retirement that `node` refuses shows only as "not drained yet". On real hosts, `cluster status` does not count other machines' ingest processes.
 - Seen once: a worker exited with 134 at its first upload.
 
@@ -39,7 +33,7 @@ Suspected losses and wrong answers come first.
 
 - Read: on HDFS each file that is opened ahead reserves a whole block on its DataNodes, so a nearly full disk may refuse writes sooner.
 - Read: a repeated batch can be told that it is a duplicate before its entry has a witness. That matters only if the entry's file is then lost.
-- Seen: `batches` does not name a source's files, so finding the version to roll back to takes guessing. `source add` accepts a missing folder without a warning.
+- Seen: `batches` does not name a source's files, so finding the version to roll back to takes guessing.
 - Not tried: many large uploads at once in an ingest process of 512 MB, since each now reserves 7 MiB.
 - Read: beside a deployment's build, a run gets a quarter of the cores, and so takes over four times as long.
 - For each upload with revisits, the leader [scans a hash of every pending line](revisit-owners.md#what-stays-on-the-leader), and one process reads all keys of a snapshot that needs a check. `backup` runs on one machine.
@@ -86,12 +80,20 @@ YARN and a real Spark installation under faults; an upgrade on YARN; a rolling u
 - A storage whose clock is ahead, such as a NameNode's, stretches a pin by as much: with a lead of 30 days, a pin of 30 minutes still held after an hour. The holder cannot tell that from its own clock being slow.
   To judge pins by the storage's clock alone would end them early when that clock jumps ahead, so we keep versions too long instead.
 - By reading only: a copy that `distcp -update` writes over its original uses version numbers again if another machine or user publishes next. Those versions have other ids, so `changes` refuses a follower of the earlier history.
+- These stops of sound input have the bytes of harmful input. Each loses nothing, comes once, and names its way out.
+  - A target that is restored to before a takeover pauses its sink. An operator who goes back to the original store leaves the same checkpoint, which the copy must not overwrite.
+  - An expired topic of another partitioner than Java's asks for consent. So does one whose keys have moved, in `KafkaSourceIT.aFirstReadAsksIfAMovedKeysLaterMessagesMayHaveExpired`, and only the expired messages differ.
+  - A delete of the key 0 before an incremental snapshot stops a Debezium source, if the old row has no nullable value. An index as the identity sends that event for another row (`RowHistoryTest.aNullableColumnsOldValueShowsThatAKeyIsNotMadeUp`).
+  - A column that `include.unknown.datatypes=true` brings before a declared one asks for `altered`. To drop that one, add a `bytea` and add the first again gives the same columns (`RowHistoryTest.aColumnThatTakesTheNameOfTheLastOneIsAnotherColumn`). The upgrade's steps avoid it.
+  - Files that `cp` or an archive gives one time stop a source only if they disagree on a key. Their names say no more than `part-9` and `part-10` do. A later file with that key does not end the doubt, since a replay may empty it, and would then take the tied files by name.
 - An expired version's quarantined records can be read only by a rollback on a backup that has it, and so by a job that can process that version. `export --input` leaves them out, and says so. To read them by version would be a new feature.
 
 [Restores that compared only ids, a second restore, and a cancelled job that went live](catching-up.md) all showed, and are fixed. So are [three gaps around failovers and speculation](unseen-failovers.md).
 
 ## Tried, and held
 
+- A source's reload can switch an input between times and numbers, with `--confirm reset-order` (`KafkaSourceIT.aReloadCanTakeAnOrderedInputFromNumbersToTimes`). Tables fill no ordered input, and other sources make no snapshot, so there `submit` does it.
+- `source add` accepts a missing folder, which its writer may make later, or which only the servers see. Each read then fails with "There is no folder", which `status` shows.
 - A Parquet file by DuckDB can get another content hash than its JSON Lines because it has other rows: DuckDB 1.5.5's dictionary merges -0.0 with 0.0, and DuckDB itself read back none of 500. Without the dictionary, the hashes are equal.
 - By reading only: a batch that waits under a quarantine's hold has been read to its end, so it [counts as accepted before](../docs/guides/schemas.md) a deployment that comes meanwhile, and lacks its new field.
 - A Parquet file of about 100 bytes that describes two billion rows wrote 1.1 GB in 24 s. A heap of 256 MB held, and other uploads took under 0.2 s. [There are no quotas](../docs/operations/security.md), and a limit on the ratio would refuse sound files.

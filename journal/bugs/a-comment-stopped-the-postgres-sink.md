@@ -6,8 +6,8 @@
 
 **Cause.** It knew its tables only by their comments.
 
-**Fix.** The stamp's comment, which each commit writes, ends with a copy of the mark. That counts if the table also has the sink's trigger, since `CREATE TABLE … LIKE` copies the stamp. A user's comment is never overwritten. A table whose comment was replaced under 0.4.0 has no copy, and stays foreign.
+**Fix.** The stamp's comment, which each commit writes, ends with a copy of the mark. That counts if the table also has the sink's trigger, since `CREATE TABLE … LIKE` copies the stamp. A user's comment is never overwritten. A stamp of 0.4.0 has no copy, so its table counts only under a name that the sink needs, and is loaded again.
 
-**Test.** `PostgresSinkIT.aUsersCommentOnATableStopsNothingAndStays` and `aUsersCopyOfATableIsNotTakenForIt`.
+**Test.** `PostgresSinkIT.aUsersCommentOnATableStopsNothingAndStays`, and the two tests after it.
 
 **Cost.** None.

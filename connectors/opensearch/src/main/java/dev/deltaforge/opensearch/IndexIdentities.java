@@ -33,7 +33,8 @@ record IndexIdentities(JsonNode indexes, JsonNode statistics) {
   }
 
   static JsonNode list(SearchCluster cluster, String pattern) throws IOException {
-    return cluster.ask("GET", "/" + pattern + "?flat_settings=true", null);
+    return cluster.ask(
+        "GET", "/" + pattern + "?flat_settings=true&expand_wildcards=open,closed", null);
   }
 
   boolean isDurable(String index) {
@@ -65,7 +66,7 @@ record IndexIdentities(JsonNode indexes, JsonNode statistics) {
     }
     throw new DeltaForgeException(
         ErrorCode.UNAVAILABLE,
-        "In OpenSearch, shard %d of '%s' has no active primary. The sink waits for it. If it is lost, delete that index."
+        "In OpenSearch, shard %d of '%s' has no active primary, or the index is closed. The sink waits for it. If it is lost, delete that index."
             .formatted(shard, index));
   }
 

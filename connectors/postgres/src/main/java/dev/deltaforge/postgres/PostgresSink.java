@@ -77,6 +77,9 @@ final class PostgresSink implements Sink {
   private final String checkpointTable;
   private final boolean cutsInstants;
 
+  /** The tables that the step which has begun loads. */
+  private List<String> loaded = List.of();
+
   PostgresSink(Database database, String owner, String prefix, boolean cutsInstants) {
     this.cutsInstants = cutsInstants;
     this.database = database;
@@ -113,7 +116,8 @@ final class PostgresSink implements Sink {
 
   @Override
   public void begin(Step step) {
-    step.tables().stream().filter(step::loads).forEach(table -> refuseIfForeign(nameOf(table)));
+    loaded = step.tables().stream().filter(step::loads).map(this::nameOf).toList();
+    loaded.forEach(this::refuseIfForeign);
     endSessionsBefore(step.number());
     refuseAlteredTables(step, ownTables());
     if (step.before() != null) {
@@ -471,9 +475,10 @@ final class PostgresSink implements Sink {
       // CREATE TABLE … LIKE copies the stamp, but no trigger.
       boolean hasUsersComment =
           !ANY_MARK.matcher(row.get(1)).lookingAt()
-              && stamp.length == 2
+              && stamp[0] != null
               && (row.get(6) != null || name.equals(checkpointTable));
-      String found = hasUsersComment ? stamp[1] : row.get(1);
+      String found =
+          !hasUsersComment ? row.get(1) : stamp.length == 2 ? stamp[1] : lostMarkOf(name);
       if (found.startsWith(mark) && (stamp[0] == null || stamp[0].startsWith(checkpointTable))) {
         tables.put(
             name,
@@ -487,6 +492,17 @@ final class PostgresSink implements Sink {
       }
     }
     return tables;
+  }
+
+  /**
+   * Format 8's stamps had no copy of the mark, and stay with a table that a user renames. So such a
+   * table counts only under a name that the sink needs, and is loaded again.
+   */
+  private String lostMarkOf(String name) {
+    if (name.equals(checkpointTable)) {
+      return markOf(name) + CHECKPOINT;
+    }
+    return loaded.contains(name) ? markOf(name) + "of an unknown layout" : "";
   }
 
   private String mark(String name, String role) {

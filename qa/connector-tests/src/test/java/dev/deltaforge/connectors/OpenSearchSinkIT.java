@@ -3,6 +3,7 @@ package dev.deltaforge.connectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.api.codec.Named;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
   /** The server forgets deletes at once, so their versions cannot stop a late write. */
@@ -49,6 +52,29 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
                 .ask("POST", "/" + name + "books/_mget", "{\"ids\": [\"a\", \"b\", \"c\"]}")
                 .findValuesAsText("found"))
         .containsExactly("true", "false", "false");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClosedIndexIsWaitedForUntilItIsOpenedOrReloaded(boolean reloads) throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    String index = server.tables(name + "books").get(0);
+    server.ask("POST", "/" + index + "/_close", "");
+    library.publish("a", "grey");
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll(index, "closed");
+    if (reloads) {
+      sync(true);
+    } else {
+      server.ask("POST", "/" + index + "/_open", "");
+    }
+
+    syncAndCompare();
+    JsonNode all = server.ask("GET", "/" + name + "books.*?expand_wildcards=all", "");
+    assertThat(all).hasSize(1);
+    assertThat(all.has(index)).isEqualTo(!reloads);
   }
 
   @Test

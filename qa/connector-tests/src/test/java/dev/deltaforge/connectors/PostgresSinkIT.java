@@ -460,6 +460,32 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
+  void norDoesOneThatCameBeforeTheStampsHadACopyOfTheMark() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    for (String statements :
+        server.sql(
+            """
+            SELECT format('COMMENT ON CONSTRAINT deltaforge_version ON %%1$s IS %%2$L; COMMENT ON TABLE %%1$s IS %%3$L',
+              conrelid::regclass, split_part(obj_description(oid, 'pg_constraint'), '; ', 1), 'Mine')
+            FROM pg_constraint WHERE conname = 'deltaforge_version' AND obj_description(conrelid) ~ 'owner %s'"""
+                .formatted(name))) {
+      server.sql(statements);
+    }
+    server.sql("ALTER TABLE %swords RENAME TO my_%1$s".formatted(name));
+
+    for (String text : List.of("grey", "blue")) {
+      library.publish("a", text);
+      syncAndCompare();
+    }
+
+    assertThat(server.sql("SELECT obj_description('%sbooks'::regclass)".formatted(name)))
+        .containsExactly("Mine");
+    assertThat(server.sql("SELECT word FROM my_" + name)).containsExactly("red");
+  }
+
+  @Test
   void aUsersCopyOfATableIsNotTakenForIt() throws Exception {
     add();
     library.publish("a", "red");
