@@ -2,11 +2,9 @@
 """Without the full identity, an UPDATE of the key sends a delete and a create, and the create has null for a value
 that lies out of line: a `bytea` of 12 kB in Base64, or a `numeric` of 22,400 digits. The source must stop, also
 if the identity changed later, or if only a partition lacks it. The controls have the full identity. A connector
-that follows the guide would itself fail at the number, so that one only warns, and its source gets the other's
-JSON. About 70 s.
+that follows the guide would itself fail at the number, so that one only warns. The sources get the JSON of one
+that follows it, as if the events were older. About 70 s.
 """
-
-import shutil
 
 from common import verdict
 from debezium_lib import BYTES, DIGITS, Database
@@ -37,7 +35,11 @@ database.connect(
         "number": ["event.converting.failure.handling.mode=warn"],
     }
 )
-shutil.copy("blob.json", "number.json")
+with open("blob.json") as file:
+    sound = file.read().replace('"base64"', '"bytes"')
+for name in "blob", "number":
+    with open(f"{name}.json", "w") as file:
+        file.write(sound)
 each(lambda table: database.begin(table, job, "first"), TABLES)
 for table, (_, _, later) in TABLES.items():
     database.sql(f"{later.format(table)} UPDATE {table} SET id = 2, note = 'moved'")
