@@ -38,8 +38,9 @@ def wrong_after(store, job):
     (stop := sync(store)) and (broken(stop) if store == "control" else verdict(False, f"the sink says: {stop}"))
     found = pyiceberg(f"""
 table = StaticTable.from_metadata("{WORK}/{store}-lake/deltaforge/items")
-print(json.dumps({{}} if "v1" not in table.refs() else {{it: sorted(table.scan(row_filter=it).use_ref("v1").to_arrow()["id"].to_pylist())
-                  for it in {list(WANTED)}}}))""")
+filters = {list(WANTED)} if "v1" in table.refs() else []
+print(json.dumps({{it: sorted(table.scan(row_filter=it).use_ref("v1").to_arrow()["id"].to_pylist())
+                  for it in filters}}))""")
     found or job == "Other" or broken(store, "has lost its tag")
     return {it: f"{ids} in place of {WANTED[it]}" for it, ids in found.items() if ids != WANTED[it]}
 

@@ -18,7 +18,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs {@code linkgraph} on crawls by wget, and holds each version against a Python program. */
+/**
+ * Runs {@code linkgraph} on crawls by wget, and holds each version against a Python program and a
+ * sink.
+ */
 @Timeout(value = 40, unit = TimeUnit.MINUTES)
 class LinkGraphIT {
   private static final Path ORACLE = Path.of("src/test/resources/linkgraph_oracle.py");
@@ -67,6 +70,7 @@ class LinkGraphIT {
   }
 
   private void follow(Object target, int changes) throws Exception {
+    product.run("sink", "add", target, "lake", "--to=iceberg:" + folder.resolve("lake")).text();
     try (RandomWeb web = new RandomWeb(folder, Long.getLong("seed", 1))) {
       for (int change = 0; change <= changes; change++) {
         product.run("submit", target, change == 0 ? web.crawl() : web.change(change)).text();
@@ -75,6 +79,8 @@ class LinkGraphIT {
         retriedTasks += run.at("/tasks/retried").asInt();
         System.out.println("Change " + change + ": " + run);
         compare(target, web.batches, folder.resolve("export-" + change));
+        // A sink refuses a table whose key is not unique.
+        product.run("sink", "sync", target, "lake").text();
       }
     }
     product.run("verify", target).text();
