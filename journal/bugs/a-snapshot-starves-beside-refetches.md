@@ -10,4 +10,4 @@
 
 **Test.** `NewerRecordsTest.aRefetchOfWhatTheSnapshotHasLeavesItsVerdict`.
 
-**Cost.** 16 bytes a key, up to a sixteenth of the heap. A refetch of any further key still voids the verdict.
+**Cost.** 16 bytes a key, up to a sixteenth of the heap. Further keys [came later](a-snapshot-larger-than-the-heap-starved-beside-refetches.md).

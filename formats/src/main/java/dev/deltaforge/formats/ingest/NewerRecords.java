@@ -32,7 +32,6 @@ import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -41,7 +40,6 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
-import java.util.stream.LongStream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -56,7 +54,7 @@ import org.slf4j.LoggerFactory;
  * Records are compared by their fingerprints. Only if that finds any, and the input has had other
  * fields, are they compared again in those of the live job.
  */
-final class NewerRecords {
+final class NewerRecords implements AutoCloseable {
   /** Beyond this, to read the lines that came meanwhile would hold up other batches. */
   private static final long MOST_LATE_LINES = 100_000;
 
@@ -76,11 +74,10 @@ final class NewerRecords {
   private boolean hasNewerKeys;
 
   /**
-   * Sorted, and from the last check as far as there is room: the fingerprint that the snapshot
-   * gives each key, and the hash of each key whose record it repeats. A refetch of such a record
-   * cannot be undone.
+   * From the last check: the fingerprint that the snapshot gives each key, and the hash of each key
+   * whose record it repeats. A refetch of such a record cannot be undone.
    */
-  private long[] repeats = {};
+  private SpooledHashes repeats;
 
   /** Whether a line since then may have given its key another record than the snapshot does. */
   private boolean hasLateChange;
@@ -92,6 +89,7 @@ final class NewerRecords {
     this.field = input.orderField().orElse("");
     this.snapshot = snapshot;
     this.sortBytes = sortBytes;
+    repeats = new SpooledHashes(sortBytes);
     keys.forEachLine(
         snapshot,
         (line, keyEnd) -> {
@@ -171,16 +169,20 @@ final class NewerRecords {
     return newer.sum() == 0;
   }
 
+  @Override
+  public void close() {
+    repeats.close();
+  }
+
   /** A line that loses leaves its key the value with which it was judged. */
   private boolean repeatsSnapshot(Cursor line, int keyEnd) {
     if (PartLayout.kindOf(line.row(), keyEnd, line.length()) == PartLayout.Kind.TOUCH) {
       return !hasLateChange
-          && Arrays.binarySearch(repeats, InputKeys.hashOf(InputKeys.keyOf(line, HEADER, keyEnd)))
-              >= 0;
+          && repeats.contains(InputKeys.hashOf(InputKeys.keyOf(line, HEADER, keyEnd)));
     }
     KeyOrder order = new KeyOrder();
     var unused = order.take(line.row(), keyEnd, line.length());
-    return order.hasRecord() && Arrays.binarySearch(repeats, order.ownValidator()) >= 0;
+    return order.hasRecord() && repeats.contains(order.ownValidator());
   }
 
   private boolean isNewer(Stamp stamp) {
@@ -216,9 +218,6 @@ final class NewerRecords {
     /** Null unless records are compared in the live job's fields. */
     private final LiveFingerprints inLiveFields;
 
-    private final LongStream.Builder repeated = LongStream.builder();
-    private long repeatedBytes;
-
     Check(
         State state,
         PendingInput pending,
@@ -248,7 +247,8 @@ final class NewerRecords {
     Optional<BatchRefusedException> run() {
       hasNewerKeys = false;
       hasLateChange = false;
-      repeats = new long[0];
+      repeats.close();
+      repeats = new SpooledHashes(sortBytes);
       addNewerKeys(
           SetNames.order(input.name()),
           (stamp, keyEnd) -> Stamp.read(stamp.row(), keyEnd, stamp.length()));
@@ -332,7 +332,7 @@ final class NewerRecords {
           example = lines.keyText() + " at " + before.stamp();
         }
       }
-      repeats = repeated.build().sorted().toArray();
+      repeats.seal();
       if (undone > 0) {
         String detail =
             "A snapshot of '%s' would undo the key %s.".formatted(input.name(), example);
@@ -407,11 +407,10 @@ final class NewerRecords {
     }
 
     private void noteRepeat(RowWriter routed) {
-      if (after.hasRecord() && repeatedBytes < sortBytes) {
-        repeatedBytes += 2 * Long.BYTES;
-        repeated.add(after.ownValidator());
+      if (after.hasRecord()) {
+        repeats.add(after.ownValidator());
         if (before.hasRecordOf(after)) {
-          repeated.add(
+          repeats.add(
               InputKeys.hashOf(
                   ByteBuffer.wrap(
                       routed.bytes(), Partitions.PREFIX, routed.length() - Partitions.PREFIX)));

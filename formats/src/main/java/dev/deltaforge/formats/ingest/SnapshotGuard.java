@@ -58,7 +58,6 @@ final class SnapshotGuard implements Precondition {
     this.isConfirmed = kind.isConfirmed();
     this.store = store;
     this.reader = new PendingReader(store);
-    upload.whenClosed(reader::close);
     this.input = input.name();
     this.key = input.keyShape();
     this.guard = new DeletionGuard(store, input.name(), input.keyShape());
@@ -67,6 +66,12 @@ final class SnapshotGuard implements Precondition {
         checksOrder(kind, snapshot)
             ? Optional.of(new NewerRecords(store, input, liveVersion, snapshot.parts(), SORT_BYTES))
             : Optional.empty();
+    upload.whenClosed(this::close);
+  }
+
+  private synchronized void close() {
+    reader.close();
+    newer.ifPresent(NewerRecords::close);
   }
 
   /** Returns the value that dates the snapshot's deletes, unless it resets the order. */

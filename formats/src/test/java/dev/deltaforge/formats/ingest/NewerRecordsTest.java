@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,26 @@ class NewerRecordsTest {
 
       assertThat(guard.isUnaffectedBy(submit(site, line(1, "a", 20)))).isTrue();
       assertThat(guard.isUnaffectedBy(submit(site, line(2, "a", 20)))).isFalse();
+    }
+  }
+
+  @Test
+  void soDoesARefetchOfAnyOfMoreKeysThanTheHeapHolds() throws IOException {
+    try (Site site = new Site(folder, INPUT, "url")) {
+      IntFunction<String> allAt =
+          seq ->
+              IntStream.range(0, 3000)
+                  .mapToObj(i -> line(i, "a", seq))
+                  .collect(Collectors.joining());
+      submit(site, allAt.apply(9));
+      site.publish();
+      List<Part> dump = submit(site, allAt.apply(5));
+      try (NewerRecords guard = new NewerRecords(site.store, INPUT, 0, dump, 4000)) {
+        guard.check(site.store.state(1), NOTHING);
+
+        assertThat(guard.isUnaffectedBy(submit(site, allAt.apply(20)))).isTrue();
+        assertThat(guard.isUnaffectedBy(submit(site, line(2999, "b", 21)))).isFalse();
+      }
     }
   }
 
