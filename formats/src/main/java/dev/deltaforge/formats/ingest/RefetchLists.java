@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Keeps the URLs that a batch leaves to be fetched again, for 30 days. If the answer is lost, a
@@ -49,15 +50,15 @@ public record RefetchLists(Storage storage, String batchId) {
    */
   public Refetch page(int wanted) {
     int left = wanted;
-    for (long day : days()) {
+    for (String folder : foldersOf(days())) {
       for (String kind : List.of(ANSWER, OVERFLOW)) {
         OptionalLong size;
         for (int number = 0;
-            (size = storage.size(pathOf(day, kind, number))).isPresent();
+            (size = storage.size(pathOf(folder, kind, number))).isPresent();
             number++) {
           if (left-- == 0) {
             List<String> urls =
-                read(pathOf(day, kind, number), (int) size.getAsLong()).refetch.urls();
+                read(pathOf(folder, kind, number), (int) size.getAsLong()).refetch.urls();
             return new Refetch(urls.size(), urls);
           }
         }
@@ -66,15 +67,15 @@ public record RefetchLists(Storage storage, String batchId) {
     return Refetch.NONE;
   }
 
-  /** Saves a page unless it is there, and deletes those that are too old. */
+  /** Saves a page unless it is there. */
   private void save(String kind, Refetch refetch) {
     long today = today();
     storage.prepare(FOLDER);
-    storage.delete(Folders.expiredRefetchLists(storage, today));
     byte[] list = WIRE.write(new Saved(refetch));
     storage.prepare(FOLDER + "/" + today);
+    storage.prepare(folderOf(today));
     for (int number = 0; ; number++) {
-      String path = pathOf(today, kind, number);
+      String path = pathOf(folderOf(today), kind, number);
       if (storage.size(path).isEmpty() && storage.putIfAbsent(path, list)) {
         return;
       }
@@ -102,12 +103,12 @@ public record RefetchLists(Storage storage, String batchId) {
     Set<String> urls = new LinkedHashSet<>();
     long count = 0;
     long today = today();
-    for (long day = today - 1; day <= today + 1; day++) {
+    for (String folder : foldersOf(List.of(today - 1, today, today + 1))) {
       OptionalLong size;
       for (int number = 0;
-          (size = storage.size(pathOf(day, ANSWER, number))).isPresent();
+          (size = storage.size(pathOf(folder, ANSWER, number))).isPresent();
           number++) {
-        Saved saved = read(pathOf(day, ANSWER, number), (int) size.getAsLong());
+        Saved saved = read(pathOf(folder, ANSWER, number), (int) size.getAsLong());
         urls.addAll(saved.refetch.urls());
         count = Math.max(count, saved.refetch.count());
       }
@@ -119,8 +120,18 @@ public record RefetchLists(Storage storage, String batchId) {
     return WIRE.read(OpenFile.readStart(storage, path, size), Saved.class);
   }
 
-  private String pathOf(long day, String kind, int number) {
-    return "%s/%s/%s.%s%s".formatted(FOLDER, day, hash(batchId), kind, number);
+  /** A day has 256 folders, since one on HDFS takes only a million names. */
+  private String folderOf(long day) {
+    return "%s/%s/%.2s".formatted(FOLDER, day, hash(batchId));
+  }
+
+  /** Before format 9, the lists lay in the day's own folder. */
+  private List<String> foldersOf(List<Long> days) {
+    return days.stream().flatMap(day -> Stream.of(FOLDER + "/" + day, folderOf(day))).toList();
+  }
+
+  private String pathOf(String folder, String kind, int number) {
+    return "%s/%s.%s%s".formatted(folder, hash(batchId), kind, number);
   }
 
   private static String hash(String text) {

@@ -585,7 +585,25 @@ class RevisitTest {
     assertThat(site.submit(tuesday, name).refetch().urls()).containsExactly(URL);
     publish();
     assertThat(site.submit(tuesday, name).refetch().urls()).containsExactly(URL);
+    site.store.clean(1);
     assertThat(outdated).doesNotExist();
+  }
+
+  @Test
+  void aDaysListsAreSpreadOverFoldersButThoseOfAnEarlierReleaseAreFound() throws IOException {
+    var lists = new RefetchLists(site.store.storage(), "monday");
+    lists.add(new Submitted.Refetch(1, List.of(URL)));
+    Path top = site.file("store/refetch/.here", "").getParent();
+    Path saved;
+    try (var files = Files.find(top, 3, (it, kind) -> it.toString().endsWith(".0"))) {
+      saved = files.findAny().orElseThrow();
+    }
+    assertThat(top.relativize(saved).getNameCount()).isEqualTo(3);
+
+    Files.move(saved, saved.getParent().resolveSibling(saved.getFileName()));
+
+    assertThat(lists.all().urls()).containsExactly(URL);
+    assertThat(lists.page(0).urls()).containsExactly(URL);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.deltaforge.store;
 
+import static java.time.ZoneOffset.UTC;
+
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -25,6 +27,7 @@ import dev.deltaforge.store.model.Version;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -303,6 +306,7 @@ final class Cleaner {
     logs.versions().dropBefore(swept.done().oldestKept());
     delete(new IdSweep(storage, logs).garbage(swept));
     delete(SourceMarks.garbage(storage, logs.batches().known()));
+    delete(Folders.expiredRefetchLists(storage, LocalDate.ofInstant(now, UTC).toEpochDay()));
   }
 
   private void delete(List<String> garbage) {
