@@ -1,10 +1,13 @@
 package dev.deltaforge.store.metadata;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.io.Storage;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.slf4j.LoggerFactory;
@@ -15,26 +18,33 @@ import org.slf4j.LoggerFactory;
  * <p>A writer that keeps losing leaves a marker until it has won. The others look for that now and
  * then, and wait while it is there. If it stays too long its writer may be dead, so they delete it;
  * a living one makes it again. A very slow writer asks for more time, by a byte in the marker for
- * each second. It decides only who waits, and never what is committed. For one thread at a time.
+ * each second. It then shows that it lives by making and deleting a second file in turn. A tenth of
+ * its time is enough for one such call. This decides only who waits, and never what is committed.
+ * For one thread at a time.
  */
 final class SlowWriterPriority {
   static final String MARKER = "slow-writer";
+  static final String PULSE = "slow-writer-pulse";
 
   private static final int LOSSES_TO_ASK = 12;
   private static final int COMMITS_PER_LOOK = 16;
   private static final long LOOK_NANOS = 20_000_000;
-  private static final int LOOKS_PER_SECOND = 50;
   private static final int USUAL_SECONDS = 5;
   private static final int MOST_EXTRA_SECONDS = 300;
 
   /** The try under way as the others begin to wait may be lost, and the next may be slower. */
   private static final int TRIES_TO_WAIT_FOR = 3;
 
+  private static final int PULSES_IN_THE_EXTRA_TIME = 10;
+
   private final Storage storage;
   private final LongConsumer pause;
   private long commits;
   private long losses;
   private Duration lastTry = Duration.ZERO;
+
+  /** Null unless this writer has asked for more time. */
+  private ScheduledExecutorService pulse;
 
   SlowWriterPriority(Storage storage) {
     this(storage, LockSupport::parkNanos);
@@ -48,15 +58,29 @@ final class SlowWriterPriority {
   void beforeCommit() {
     losses = 0;
     if (++commits % COMMITS_PER_LOOK == 0) {
-      OptionalLong extra;
-      for (int look = 1; (extra = storage.size(MARKER)).isPresent(); look++) {
-        long seconds = USUAL_SECONDS + Math.min(MOST_EXTRA_SECONDS, extra.getAsLong());
-        if (look >= seconds * LOOKS_PER_SECOND) {
-          remove();
-          return;
-        }
-        pause.accept(LOOK_NANOS);
+      giveWay();
+    }
+  }
+
+  private void giveWay() {
+    long start = System.nanoTime();
+    boolean hadPulse = false;
+    Duration lastPulse = Duration.ZERO;
+    OptionalLong asked;
+    for (int look = 1; (asked = storage.size(MARKER)).isPresent(); look++) {
+      long extra = Math.min(MOST_EXTRA_SECONDS, asked.getAsLong());
+      Duration waited = Duration.ofNanos(Math.max(look * LOOK_NANOS, System.nanoTime() - start));
+      if (extra > 0 && storage.size(PULSE).isPresent() != hadPulse) {
+        hadPulse = !hadPulse;
+        lastPulse = waited;
       }
+      if (waited.toSeconds() >= USUAL_SECONDS + extra
+          || waited.minus(lastPulse).toSeconds()
+              >= USUAL_SECONDS + extra / PULSES_IN_THE_EXTRA_TIME) {
+        remove();
+        return;
+      }
+      pause.accept(LOOK_NANOS);
     }
   }
 
@@ -67,11 +91,30 @@ final class SlowWriterPriority {
     if (++losses >= LOSSES_TO_ASK && storage.stamp(MARKER).isEmpty()) {
       long extra = usual.multipliedBy(TRIES_TO_WAIT_FOR).toSeconds() - USUAL_SECONDS;
       storage.putIfAbsent(MARKER, new byte[(int) Math.max(0, Math.min(MOST_EXTRA_SECONDS, extra))]);
+      if (extra > 0 && pulse == null) {
+        pulse = Daemons.timer("slow-writer");
+        var unused = pulse.scheduleWithFixedDelay(this::beat, 1, 1, TimeUnit.SECONDS);
+      }
+    }
+  }
+
+  /** Any thread may call this. */
+  void beat() {
+    try {
+      if (!storage.putIfAbsent(PULSE, new byte[0])) {
+        storage.delete(List.of(PULSE));
+      }
+    } catch (DeltaForgeException e) {
+      LoggerFactory.getLogger(SlowWriterPriority.class).debug("The next beat may get through.", e);
     }
   }
 
   /** Must follow a commit, whether it was won or failed. */
   void afterCommit() {
+    if (pulse != null) {
+      pulse.shutdown();
+      pulse = null;
+    }
     if (losses >= LOSSES_TO_ASK) {
       remove();
     }
@@ -79,7 +122,7 @@ final class SlowWriterPriority {
 
   private void remove() {
     try {
-      storage.delete(List.of(MARKER));
+      storage.delete(List.of(MARKER, PULSE));
     } catch (DeltaForgeException e) {
       LoggerFactory.getLogger(SlowWriterPriority.class)
           .debug("Another writer will delete the marker.", e);

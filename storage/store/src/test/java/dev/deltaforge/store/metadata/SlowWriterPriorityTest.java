@@ -30,7 +30,14 @@ class SlowWriterPriorityTest {
     var storage = new LocalStorage(folder);
     var paused = new AtomicLong();
     var slow = new SlowWriterPriority(storage);
-    var fast = new SlowWriterPriority(storage, paused::addAndGet);
+    var fast =
+        new SlowWriterPriority(
+            storage,
+            nanos -> {
+              if (paused.addAndGet(nanos) % 1_000_000_000 == 0) {
+                slow.beat();
+              }
+            });
 
     for (int i = 0; i < 16; i++) {
       slow.lost(Duration.ofSeconds(took));
@@ -39,5 +46,22 @@ class SlowWriterPriorityTest {
 
     assertThat(Math.round(paused.get() / 1e9)).isEqualTo(waited);
     assertThat(storage.stamp(SlowWriterPriority.MARKER)).isEmpty();
+    slow.afterCommit();
+  }
+
+  @Test
+  void aKilledWriterGetsATenthOfTheTimeThatItAskedFor(@TempDir Path folder) {
+    var storage = new LocalStorage(folder);
+    var paused = new AtomicLong();
+    var fast = new SlowWriterPriority(storage, paused::addAndGet);
+    storage.putIfAbsent(SlowWriterPriority.MARKER, new byte[300]);
+    storage.putIfAbsent(SlowWriterPriority.PULSE, new byte[0]);
+
+    for (int i = 0; i < 16; i++) {
+      fast.beforeCommit();
+    }
+
+    assertThat(Math.round(paused.get() / 1e9)).isLessThanOrEqualTo(35);
+    assertThat(storage.list("")).noneMatch(name -> name.startsWith("slow-writer"));
   }
 }
