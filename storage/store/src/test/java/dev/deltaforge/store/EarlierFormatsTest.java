@@ -141,7 +141,11 @@ class EarlierFormatsTest {
   }
 
   private void giveFormat(int format, String logs) throws IOException {
-    try (Stream<Path> paths = Files.walk(folder.resolve(logs))) {
+    giveFormat(format, folder.resolve(logs));
+  }
+
+  static void giveFormat(int format, Path logs) throws IOException {
+    try (Stream<Path> paths = Files.walk(logs)) {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {
         if (file.getFileName().toString().matches("[0-9]+|charter")) {
           Files.write(file, inFormat(format, Files.readAllBytes(file)));

@@ -11,6 +11,7 @@ import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.Revisions;
+import dev.deltaforge.store.metadata.StoreLogs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
@@ -82,6 +83,19 @@ class FullDiskTest {
     }
 
     assertThat(withoutInodes().clean(1).oldestKept()).isEqualTo(3);
+  }
+
+  @Test
+  void anUpgradeWithoutInodesLeavesTheStoreAndItsReserveAsTheyWere() throws IOException {
+    store.clean(3);
+    advance(store, "c", 4);
+    EarlierFormatsTest.giveFormat(8, folder.resolve("logs"));
+    Store full = withoutInodes();
+
+    assertThatThrownBy(() -> full.clean(1)).hasMessageContaining("the earlier release's `clean`");
+    assertThat(StoreLogs.open(new LocalStorage(folder)).hasEarlierFormat()).isTrue();
+    assertThat(folder.resolve("logs/reserve-3")).exists();
+    assertThat(Store.open(new LocalStorage(folder)).clean(1).oldestKept()).isEqualTo(7);
   }
 
   @Test

@@ -53,13 +53,15 @@ public record ReservedSpace(Storage storage) {
   private <T> T spend(Supplier<T> work) {
     storage.delete(INODES);
     storage.delete(List.of(PATH));
-    T result = work.get();
-    int whole = wantedBytes(storage);
-    int bytes = whole;
-    while (!refill(bytes) && bytes > whole / STEPS) {
-      bytes -= whole / STEPS;
+    try {
+      return work.get();
+    } finally {
+      int whole = wantedBytes(storage);
+      int bytes = whole;
+      while (!refill(bytes) && bytes > whole / STEPS) {
+        bytes -= whole / STEPS;
+      }
     }
-    return result;
   }
 
   private static int wantedBytes(Storage storage) {

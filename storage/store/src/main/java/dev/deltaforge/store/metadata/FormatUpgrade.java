@@ -1,14 +1,18 @@
 package dev.deltaforge.store.metadata;
 
+import dev.deltaforge.errors.DiskFullException;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Privacy;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.CommitLog;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.Register;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Raises a store's format before the first commit to any of its logs. Thread-safe.
@@ -18,6 +22,13 @@ import java.util.function.Supplier;
  * comes last, and so tells whether the upgrade is complete.
  */
 final class FormatUpgrade {
+  /**
+   * For the three entries, a new epoch, and the two commits that clean-up makes before it frees
+   * any.
+   */
+  private static final List<String> PROBES =
+      IntStream.range(0, 6).mapToObj(i -> Folders.LOGS + "/.room-" + i).toList();
+
   private final Storage storage;
   private final Supplier<StoreLogs> unguarded;
   private volatile Register<?> deployment;
@@ -41,6 +52,7 @@ final class FormatUpgrade {
 
   private void run() {
     if (deployment.hasEarlierFormat()) {
+      requireRoom();
       Privacy.narrow(storage);
       StoreLogs logs = unguarded.get();
       try (BatchLog batches = logs.batches()) {
@@ -48,6 +60,25 @@ final class FormatUpgrade {
       }
       logs.retentionState().raiseFormat();
       logs.deployment().raiseFormat();
+    }
+  }
+
+  /** Half an upgrade would shut the earlier release out, and leave this one no room to clean up. */
+  private void requireRoom() {
+    if (storage.folders().isEmpty()) {
+      return;
+    }
+    try {
+      PROBES.forEach(path -> storage.putIfAbsent(path, new byte[0]));
+    } catch (DiskFullException e) {
+      throw new DiskFullException(
+          """
+          Cannot upgrade the store: its disk must have room for %d more files. Delete any others, \
+          or run the earlier release's `clean`."""
+              .formatted(PROBES.size()),
+          e);
+    } finally {
+      storage.delete(PROBES);
     }
   }
 
