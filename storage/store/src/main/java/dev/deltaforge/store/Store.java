@@ -64,6 +64,8 @@ public final class Store implements AutoCloseable {
   private volatile Supplier<Optional<Register.Entry>> deploymentSource = Optional::empty;
   private final PackWriter packs;
   private final PartHolders holders;
+  private final Backlog backlog;
+  private final UploadNumbers uploadNumbers;
   private volatile boolean isPastRestores;
 
   private final DamagedBodies damagedBodies = new DamagedBodies(this);
@@ -84,6 +86,8 @@ public final class Store implements AutoCloseable {
     this.outlooks = new UploadContexts(storage, logs);
     this.packs = new PackWriter(storage);
     this.holders = new PartHolders(storage);
+    this.backlog = new Backlog(storage, logs, limits);
+    this.uploadNumbers = new UploadNumbers(storage, logs.batches(), clock);
   }
 
   /** Makes an empty store and opens it. Where there is one already, throws {@code BAD_USAGE}. */
@@ -124,7 +128,7 @@ public final class Store implements AutoCloseable {
   }
 
   public Backlog backlog() {
-    return new Backlog(logs, limits);
+    return backlog;
   }
 
   public Storage storage() {
@@ -275,7 +279,7 @@ public final class Store implements AutoCloseable {
 
   /** Works on a request under this id, so that no other try is accepted after its refusal. */
   public <T> T attempt(String id, RequestKeys keys, Function<BatchAttempt, T> work) {
-    return BatchAttempt.make(logs.batches(), id, keys, work);
+    return BatchAttempt.make(logs.batches(), id, keys, this::refuse, work);
   }
 
   /** Returns what an upload under this id must know, in whichever process it is read. */
@@ -324,6 +328,7 @@ public final class Store implements AutoCloseable {
 
   /** Makes a refusal durable, unless its id has been accepted. Then it returns that receipt. */
   public Optional<Receipt> refuse(Refusal refusal) {
+    backlog.admit(refusal);
     return logs.batches().refuse(refusal);
   }
 
@@ -393,9 +398,8 @@ public final class Store implements AutoCloseable {
     return new BatchLogComparison(this, logs);
   }
 
-  /** A clock that is behind must not put every upload behind the fence. */
   long uploadNumber() {
-    return Math.max(clock.millis(), logs.batches().lowestUploadNumber());
+    return uploadNumbers.next();
   }
 
   /** Returns the confirmed number of accepted batches. */

@@ -7,13 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.faults.Disk;
+import dev.deltaforge.store.faults.Intercepted;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.Version;
+import java.lang.reflect.InvocationTargetException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +87,54 @@ class BacklogTest extends OnAnyDisk {
 
     run(store);
     assertThat(submit(other, "d").duplicate()).isFalse();
+  }
+
+  @Test
+  void pendingBatchesLeaveTheRoomThatTheirRunNeeds() {
+    AtomicLong free = new AtomicLong(1000);
+    Storage storage = disk.connect();
+    Store store =
+        Store.open(
+            Intercepted.storage(
+                (proxy, method, arguments) -> {
+                  try {
+                    return method.getName().equals("freeBytes")
+                        ? OptionalLong.of(free.get())
+                        : method.invoke(storage, arguments);
+                  } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                  }
+                }));
+
+    assertFails(
+        ErrorCode.OVERLOADED, () -> IntStream.range(0, 100).forEach(i -> submit(store, "b" + i)));
+    assertThat(store.accepted()).isGreaterThan(1);
+    assertThat(submit(store, "b0").duplicate()).isTrue();
+    assertThat(submit(store, "correction-of-b0").duplicate()).isFalse();
+    free.set(1 << 20);
+    assertThat(submit(store, "with more room").duplicate()).isFalse();
+
+    run(Store.open(disk.connect()));
+    free.set(0);
+    assertThat(submit(store, "alone").duplicate()).isFalse();
+  }
+
+  @Test
+  void refusalsHaveABudgetThatSoundBatchesDoNotNeed() {
+    Store store = Store.open(disk.connect(), new Limits(1000, 1000, 1 << 30, 1000, 4096, 40));
+    submit(store, "pending");
+    IntConsumer refuse =
+        i ->
+            store.refuse(
+                new Refusal("r" + i, Set.of("key"), ErrorCode.BAD_INPUT, Instant.EPOCH, null));
+
+    assertFails(ErrorCode.OVERLOADED, () -> IntStream.range(0, 100).forEach(refuse));
+    assertThat(submit(store, "sound").duplicate()).isFalse();
+
+    Store other = Store.open(disk.connect());
+    run(other);
+    other.clean(1);
+    IntStream.range(100, 110).forEach(refuse);
   }
 
   private static void submitFiles(Store store, String id, int files) {

@@ -53,8 +53,12 @@ public final class BatchAttempt {
 
   /** Does the work. If that refuses the request, the refusal is durable before it is thrown. */
   public static <T> T make(
-      BatchLog log, String id, RequestKeys keys, Function<BatchAttempt, T> work) {
-    return make(new BatchAttempt(id, keys, log.peekReceipt(id), null, 0), log::refuse, work);
+      BatchLog log,
+      String id,
+      RequestKeys keys,
+      Function<Refusal, Optional<Receipt>> refuse,
+      Function<BatchAttempt, T> work) {
+    return make(new BatchAttempt(id, keys, log.peekReceipt(id), null, 0), refuse, work);
   }
 
   /** As the other {@code make}, for a log that another process may keep. */

@@ -35,6 +35,7 @@ import java.util.TreeSet;
  * @param oldestBasis the oldest version that the markers of these batches need, or 0 without any
  * @param packs by the path of each pack that these batches name, how many of them do
  * @param furtherParts how many parts these batches have besides the first of each
+ * @param bytes about what the uploads of these batches take in the storage
  * @param positions where each source stands after this entry
  * @param sourceFences by source, a count that its next batch must name
  * @param seal null unless this store, or the one that it is a copy of, has been sealed
@@ -54,13 +55,14 @@ public record BatchEntry(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long oldestBasis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> packs,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long furtherParts,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long bytes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, SourcePosition> positions,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> sourceFences,
     @JsonInclude(JsonInclude.Include.NON_NULL) Seal seal) {
   static final BatchEntry FIRST =
       new BatchEntry(
-          0, List.of(), 0, 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), 0, Map.of(), Map.of(),
-          null);
+          0, List.of(), 0, 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), 0, 0, Map.of(),
+          Map.of(), null);
 
   public BatchEntry {
     refused = Objects.requireNonNullElse(refused, List.of());
@@ -82,7 +84,7 @@ public record BatchEntry(
       long uploads, long offers, long bases, Map<String, Long> sources, Seal newSeal) {
     return new BatchEntry(
         accepted, List.of(), uploads, offers, snapshots, Set.of(), List.of(), bases, 0, Map.of(), 0,
-        positions, sources, newSeal);
+        0, positions, sources, newSeal);
   }
 
   /** As {@link #next}, but it sets the seal. */
@@ -120,6 +122,7 @@ public record BatchEntry(
             basisFence,
             0,
             Map.of(),
+            0,
             0,
             positionsAfter(List.of(alone)),
             sourceFences,

@@ -97,7 +97,22 @@ public final class BatchLog implements AutoCloseable {
    * An entry that the version divides counts with all its further parts.
    */
   public long knownWeightAfter(long inputVersion) {
-    return knownAccepted() - inputVersion + tail.furtherPartsAfter(inputVersion);
+    return knownAccepted() - inputVersion + tail.totalsAfter(inputVersion).furtherParts();
+  }
+
+  /** As {@link #knownWeightAfter}, for the bytes of their uploads. */
+  public long knownBytesAfter(long inputVersion) {
+    return tail.totalsAfter(inputVersion).bytes();
+  }
+
+  /** Returns a count that rises by the bytes of each batch that this process learns of. */
+  public long knownBytesSoFar() {
+    return tail.bytesSoFar();
+  }
+
+  /** Returns whether so many refusals wait in this process's memory for clean-up. */
+  public boolean holdsRefusals(long count) {
+    return tail.holdsRefusals(count);
   }
 
   /** Returns the upload fence as this process last saw it. */

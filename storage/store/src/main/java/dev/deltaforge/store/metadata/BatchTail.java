@@ -36,16 +36,20 @@ final class BatchTail implements AutoCloseable {
   private final Map<String, List<Refusal>> refusals = new HashMap<>();
   private final BlockCache cache = new BlockCache(Runtime.getRuntime().maxMemory() / 32);
 
-  /** By the last batch of each entry that has further parts, their running count before it. */
-  private final NavigableMap<Long, Long> furtherPartsBefore = new TreeMap<>();
+  /** By the last batch of each entry that has any, the running totals before it. */
+  private final NavigableMap<Long, Totals> totalsBefore = new TreeMap<>();
 
   /** By slot, the bodies of the last entries that this process has written. */
   private final NavigableMap<Long, byte[]> ownBodies = new TreeMap<>();
 
   private long bytesOfBodies;
-  private long furtherParts;
+  private Totals totals = new Totals(0, 0);
+  private long refusalCount;
   private ArchivedIds archived = ArchivedIds.NONE;
   private volatile ArchiveReader archive;
+
+  /** Sums over entries. */
+  record Totals(long furtherParts, long bytes) {}
 
   BatchTail(Storage storage, CommitLog log, Register<RetentionState> retentionState) {
     this.storage = storage;
@@ -90,9 +94,29 @@ final class BatchTail implements AutoCloseable {
     return archived.slot();
   }
 
-  synchronized long furtherPartsAfter(long inputVersion) {
-    Map.Entry<Long, Long> first = furtherPartsBefore.higherEntry(inputVersion);
-    return first == null ? 0 : furtherParts - first.getValue();
+  synchronized Totals totalsAfter(long inputVersion) {
+    Map.Entry<Long, Totals> first = totalsBefore.higherEntry(inputVersion);
+    Totals before = first == null ? totals : first.getValue();
+    return new Totals(totals.furtherParts - before.furtherParts, totals.bytes - before.bytes);
+  }
+
+  /** Returns the bytes of all entries that this process has read, so it never falls. */
+  synchronized long bytesSoFar() {
+    return totals.bytes;
+  }
+
+  /** Those of the newest entries do not count, since no clean-up could archive them. */
+  synchronized boolean holdsRefusals(long count) {
+    if (refusalCount < count) {
+      return false;
+    }
+    followArchive();
+    return !entries.isEmpty()
+        && refusalCount
+                - entries.tailMap(log.firstSpared(entries.lastKey())).values().stream()
+                    .mapToLong(it -> it.refused().size())
+                    .sum()
+            >= count;
   }
 
   /** Takes in an entry that this process has just committed. */
@@ -204,15 +228,16 @@ final class BatchTail implements AutoCloseable {
 
   private void add(long slot, BatchEntry entry) {
     entries.put(slot, entry);
-    if (entry.furtherParts() > 0) {
-      furtherPartsBefore.put(entry.accepted(), furtherParts);
-      furtherParts += entry.furtherParts();
+    if (!entry.receipts().isEmpty()) {
+      totalsBefore.put(entry.accepted(), totals);
+      totals = new Totals(totals.furtherParts + entry.furtherParts(), totals.bytes + entry.bytes());
     }
     entry.receipts().forEach(receipt -> receipts.put(receipt.id(), receipt));
     indexRefusals(entry);
   }
 
   private void indexRefusals(BatchEntry entry) {
+    refusalCount += entry.refused().size();
     for (Refusal refusal : entry.refused()) {
       refusals.computeIfAbsent(refusal.id(), id -> new ArrayList<>()).add(refusal);
     }
@@ -229,9 +254,10 @@ final class BatchTail implements AutoCloseable {
     cache.beginRun(current.slot());
     Map<Long, BatchEntry> old = entries.headMap(archived.slot());
     old.values().forEach(entry -> entry.receipts().forEach(gone -> receipts.remove(gone.id())));
-    old.values().forEach(entry -> furtherPartsBefore.remove(entry.accepted()));
+    old.values().forEach(entry -> totalsBefore.remove(entry.accepted()));
     old.clear();
     refusals.clear();
+    refusalCount = 0;
     entries.values().forEach(this::indexRefusals);
     return true;
   }

@@ -259,6 +259,7 @@ final class GroupCommitter {
                 .orElse(0L),
             packsOf(batches),
             batches.stream().mapToLong(it -> it.weight() - 1).sum(),
+            batches.stream().mapToLong(it -> Part.storedBytes(it.parts())).sum(),
             before.positionsAfter(batches),
             before.sourceFences(),
             null);

@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Some consecutive lines of a batch. Their keys and fingerprints are kept apart from their bodies,
@@ -120,6 +122,13 @@ public record Part(
 
   public long lines() {
     return index.entries();
+  }
+
+  /** Returns about what these parts take in the storage. Several may share one original. */
+  public static long storedBytes(List<Part> parts) {
+    Stream<Original> originals = parts.stream().map(Part::original).filter(Objects::nonNull);
+    return originals.distinct().mapToLong(Original::size).sum()
+        + parts.stream().mapToLong(it -> it.index.bytes() + it.bodies.bytes()).sum();
   }
 
   /** Returns by path how long each file of these parts must be. */
