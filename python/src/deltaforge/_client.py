@@ -27,6 +27,7 @@ Content = Union[str, "os.PathLike[str]", Iterable[Mapping[str, Any]]]
 
 MOST_BYTES_IN_MEMORY = 8 << 20
 LARGE_UPLOAD_BYTES = 64 << 10
+FILES_THAT_ALWAYS_FIT = 1000
 INGEST_LIST_SECONDS = 10
 # So many at once go to the ingest process on the client's own machine, if there is one.
 MOST_LOCAL_UPLOADS = 4
@@ -299,6 +300,11 @@ class Client:
 
     def _stage_and_accept(self, files: Sequence[tuple[str, IO[bytes], str | None]], id: str, target: str) -> Row:
         """Takes the input, the bytes and the name of each file."""
+        if len(files) > FILES_THAT_ALWAYS_FIT and len(files) > (
+                most := self._ingest_processes().get("most_files", len(files))):
+            raise DeltaForgeError(
+                "BAD_USAGE", f"Cannot upload {len(files):,} files as one batch: the server takes at most {most:,}. "
+                "Nothing was sent. Join small files, or send them as several batches.")
         # So the files of a repeat are read under the rules that first accepted them.
         batch = {"DeltaForge-Batch": urllib.parse.quote(id, safe="")}
         uploads = [

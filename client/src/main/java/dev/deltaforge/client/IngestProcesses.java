@@ -39,8 +39,8 @@ final class IngestProcesses {
   /** The process on the client's own machine is chosen until it has this many more uploads. */
   private static final int HEAD_START = 4;
 
-  /** The answer to {@code GET /v1/ingest}. */
-  record Listing(List<String> urls, String store) {}
+  /** The answer to {@code GET /v1/ingest}. Before protocol 2, {@code mostFiles} is null. */
+  record Listing(List<String> urls, String store, Long mostFiles) {}
 
   /** One process, and what this client knows of it. */
   final class Taker {

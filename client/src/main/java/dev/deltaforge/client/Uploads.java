@@ -1,8 +1,9 @@
 package dev.deltaforge.client;
 
-import static dev.deltaforge.protocol.json.Json.WIRE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.deltaforge.errors.Usage;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.FileState;
@@ -17,9 +18,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Sends files as one batch: small ones in one request. Otherwise each is staged by itself, and one
@@ -37,6 +41,11 @@ record Uploads(Failover servers) {
 
   /** More is parsed sooner by several ingest processes than by one. */
   private static final long MOST_BYTES_FOR_ONE_PROCESS = 512 << 10;
+
+  private static final int FILES_THAT_ALWAYS_FIT = 1000;
+
+  /** Most of it is for the file's receipt. */
+  private static final int HEAP_FOR_A_FILE = 6000;
 
   /** How servers of all releases refuse receipts that have become obsolete. */
   private static final String STAGE_AGAIN = "Send its files again";
@@ -92,12 +101,32 @@ record Uploads(Failover servers) {
   private record Whole(String input, String name, BodyPublisher body) {}
 
   /** One look serves all tries, however late a file's turn comes. */
-  private static List<Whole> asTheyAreNow(Map<String, List<Path>> byInput) {
+  private List<Whole> asTheyAreNow(Map<String, List<Path>> byInput) {
+    requireRoomFor(byInput.values().stream().mapToLong(List::size).sum());
     List<Whole> files = new ArrayList<>();
     byInput.forEach(
         (input, paths) -> paths.forEach(it -> files.add(new Whole(input, nameOf(it), bodyOf(it)))));
     VisibleWriters.refuseAmong(byInput.values().stream().flatMap(List::stream).toList());
     return files;
+  }
+
+  /** Otherwise a batch of too many files would fail only once they had all been sent. */
+  private void requireRoomFor(long files) {
+    if (files <= FILES_THAT_ALWAYS_FIT) {
+      return;
+    }
+    long here = Runtime.getRuntime().maxMemory() / HEAP_FOR_A_FILE;
+    long there = Objects.requireNonNullElse(IngestProcesses.listedBy(servers).mostFiles(), here);
+    Usage.require(
+        files <= Math.min(here, there),
+        String.format(
+            Locale.ROOT,
+            """
+            Cannot upload %,d files as one batch: %s at most %,d. Nothing was sent. Join small \
+            files, or send them as several batches.""",
+            files,
+            there <= here ? "the server takes" : "this process's heap holds the receipts of",
+            Math.min(here, there)));
   }
 
   /** Returns nothing if the files must be staged instead. */
@@ -159,8 +188,25 @@ record Uploads(Failover servers) {
   }
 
   Submitted accept(Request request, List<String> receipts) {
-    String body = WIRE.mapper().valueToTree(Map.of("receipts", receipts)).toString();
-    return servers.ask(request.sending(BodyPublishers.ofString(body)), Submitted.class);
+    // The receipts may take much of the heap, so no copy of them all is made.
+    Iterable<byte[]> pieces =
+        () ->
+            IntStream.rangeClosed(0, receipts.size())
+                .mapToObj(i -> pieceOf(receipts, i))
+                .iterator();
+    long bytes = 0;
+    for (byte[] piece : pieces) {
+      bytes += piece.length;
+    }
+    BodyPublisher body = BodyPublishers.fromPublisher(BodyPublishers.ofByteArrays(pieces), bytes);
+    return servers.ask(request.sending(body), Submitted.class);
+  }
+
+  /** Returns the JSON up to the end of a receipt, from that of the one before, or else the rest. */
+  private static byte[] pieceOf(List<String> receipts, int index) {
+    String start = index == 0 ? "{\"receipts\":[" : index < receipts.size() ? "," : "";
+    return (start + (index < receipts.size() ? new TextNode(receipts.get(index)) : "]}"))
+        .getBytes(UTF_8);
   }
 
   private static Request withFile(Request request, Whole file) {

@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,15 @@ class BatchesTest extends ServerCase {
     client.run("auto");
 
     assertThat(words(client)).isEqualTo(Map.of("a", 1L));
+  }
+
+  @Test
+  void aBatchOfTooManyFilesIsRefusedBeforeAnyIsRead() {
+    Client client = Rig.client(rig.start());
+    List<Path> files = Collections.nCopies(300_001, folder.resolve("missing.jsonl"));
+
+    assertThatThrownBy(() -> client.submit(BATCH, files))
+        .hasMessageContainingAll("300,001 files", "several batches");
   }
 
   @Test

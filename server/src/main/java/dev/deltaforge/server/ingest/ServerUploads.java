@@ -232,7 +232,15 @@ public final class ServerUploads implements AutoCloseable {
             READ,
             limiters.waits(),
             request ->
-                Responses.json(request, Map.of("urls", listings.join(null), "store", storeName))));
+                Responses.json(
+                    request,
+                    Map.of(
+                        "urls",
+                        listings.join(null),
+                        "store",
+                        storeName,
+                        "most_files",
+                        batches.mostFiles()))));
     return routes;
   }
 

@@ -27,6 +27,7 @@ import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submission.Noise;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
+import dev.deltaforge.store.Backlog;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.read.TableSchemas;
 import io.javalin.http.BadRequestResponse;
@@ -43,6 +44,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -57,6 +60,10 @@ public final class BatchRoutes {
   private static final int MOST_FILES = 64;
   private static final int MOST_MIB = 16;
 
+  /** A receipt has 3 KB or more, and their request 1 GiB at most. */
+  private static final int MOST_RECEIPTS = 300_000;
+
+  private final Backlog backlog;
   private final Ingest ingest;
   private final Acceptor acceptor;
   private final Uploads reader;
@@ -69,6 +76,7 @@ public final class BatchRoutes {
    */
   public BatchRoutes(
       Store store, Ingest ingest, Acceptor acceptor, Uploads reader, UploadWait queue) {
+    backlog = store.backlog();
     this.ingest = ingest;
     this.acceptor = acceptor;
     this.queue = queue;
@@ -80,6 +88,11 @@ public final class BatchRoutes {
   /** Returns what a client may name in a header, so that a process of another store declines. */
   public static String nameOf(Store store) {
     return store.identity().text();
+  }
+
+  /** Returns how many files are worth staging for one batch. */
+  public long mostFiles() {
+    return Math.min(backlog.mostFiles(), MOST_RECEIPTS);
   }
 
   public List<Route> routes(RequestLimiters limiters) {
@@ -190,10 +203,14 @@ public final class BatchRoutes {
   }
 
   private List<StagedBatch> stagedFiles(Context request, String id) throws IOException {
+    AtomicInteger count = new AtomicInteger();
+    Function<byte[], StagedBatch> decode =
+        json -> {
+          backlog.checkFilesOf(id, count.incrementAndGet());
+          return WIRE.read(json, StagedBatch.class);
+        };
     try {
-      return ingest.readWhole(
-          request.bodyInputStream(),
-          body -> receipts.redeemAll(body, json -> WIRE.read(json, StagedBatch.class)));
+      return ingest.readWhole(request.bodyInputStream(), body -> receipts.redeemAll(body, decode));
     } catch (DeltaForgeException e) {
       throw ingest.withWordOf(id, e);
     }
