@@ -126,7 +126,9 @@ public final class Listener implements AutoCloseable {
     config.http.prefer405over404 = true;
     int slots =
         routes.stream().map(Route::limiter).distinct().mapToInt(RequestLimiter::capacity).sum();
-    var threads = new QueuedThreadPool(slots + SPARE_THREADS, 16);
+    // The rest is for the worker's side of the uploads.
+    int allowed = ThreadLimit.forRequests() / 6 * 5;
+    var threads = new QueuedThreadPool(Math.min(slots + SPARE_THREADS, allowed), 16);
     threads.setName("http");
     threads.setMaxEvictCount(slots);
     config.jetty.threadPool = threads;

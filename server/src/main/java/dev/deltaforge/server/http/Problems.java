@@ -102,7 +102,12 @@ final class Problems {
     Problem problem =
         EARLY_EOF.equals(reason)
             ? BROKE_OFF
-            : Problem.of(response.getStatus(), "The request was refused: " + reason + ".");
+            : response.getStatus() == 500
+                ? Problem.of(
+                    503,
+                    "This server could not take the request (%s). Ask again.".formatted(reason))
+                : Problem.of(response.getStatus(), "The request was refused: " + reason + ".");
+    response.setStatus(problem.status());
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, TYPE);
     if (problem.isWorthRetrying()) {
       response.getHeaders().put(HttpHeader.RETRY_AFTER, "1");

@@ -3,6 +3,7 @@ package dev.deltaforge.server.routes;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Usage;
+import dev.deltaforge.server.http.RequestLimiter;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Shortcut;
 import dev.deltaforge.store.model.Version;
@@ -37,6 +38,7 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
   private final HeadReader head;
   private final RecentVersion recent;
   private final PageMemory memory;
+  private final RequestLimiter deepReads;
 
   private record Asked(RowQuery query, OptionalLong atLeast) {
     static Asked of(String table, RequestParameters given) {
@@ -56,8 +58,9 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
     }
   }
 
-  RowReads(TableReader tables, TableOwners owners, HeadReader head, PageMemory memory) {
-    this.memory = memory;
+  RowReads(TableReader tables, TableOwners owners, HeadReader head, RequestLimiters limiters) {
+    memory = limiters.pages();
+    deepReads = limiters.deepReads();
     this.owners = owners;
     this.tables = tables;
     this.head = head;
@@ -98,7 +101,7 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
     try (PageMemory.Hold room = memory.hold()) {
       byte[] page =
           asked.namesVersion()
-              ? read(asked.query, room)
+              ? readNamed(asked.query, room)
               : newRows(asked, request.attribute(CHOSEN), room);
       room.keep(page.length);
       Responses.bytes(request, ContentType.JSON, page);
@@ -115,6 +118,15 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
         .remembered(query)
         .filter(page -> tables.isOfNewest(query))
         .or(() -> tables.rowsInMemory(query).map(Page::json));
+  }
+
+  private byte[] readNamed(RowQuery query, PageRoom room) throws InterruptedException {
+    if (!tables.isDeep(query)) {
+      return read(query, room);
+    }
+    try (RequestLimiter.Permit permit = deepReads.enter()) {
+      return read(query, room);
+    }
   }
 
   private byte[] read(RowQuery query, PageRoom room) throws InterruptedException {

@@ -54,7 +54,7 @@ public final class TableRoutes implements AutoCloseable {
     this.onDamage = onDamage;
     streams = new StreamedResponses(limiters);
     tables = new TableReader(store, files);
-    rows = new RowReads(tables, owners, head, limiters.pages());
+    rows = new RowReads(tables, owners, head, limiters);
   }
 
   public List<Route> routes(RequestLimiters limiters) {

@@ -11,6 +11,7 @@ import dev.deltaforge.store.metadata.MendedTables;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.metadata.TableDelta;
+import dev.deltaforge.store.metadata.VersionLog;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
@@ -32,6 +33,8 @@ import java.util.stream.Stream;
  * missing, it asks whether the version has expired, and only otherwise reports damage.
  */
 public final class KeptVersions {
+  private static final int DEEP = 4 * FullVersions.MOST_DELTAS;
+
   private final StoreLogs logs;
   private final MendedTables mended;
   private final LeaseReleaser releaser;
@@ -119,6 +122,19 @@ public final class KeptVersions {
   /** Returns whether this process knows of a later version. Costs nothing. */
   public boolean isSuperseded(long version) {
     return logs.versions().isSuperseded(version);
+  }
+
+  /**
+   * Returns whether a read of this version subtracts the deltas of hundreds of later ones. For a
+   * recent version, that costs nothing.
+   */
+  public boolean isDeep(long version) {
+    VersionLog versions = logs.versions();
+    if (version <= 0 || !isSuperseded(version) || !isSuperseded(versions.step(version, DEEP))) {
+      return false;
+    }
+    long base = logs.retentionState().peek().fullVersionsOrAll().baseOf(version);
+    return versions.countBetween(version, base) > DEEP;
   }
 
   public MendedTables mended() {

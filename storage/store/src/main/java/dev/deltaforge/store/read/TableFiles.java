@@ -9,30 +9,29 @@ import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SignedSegments;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 
-/** A table in one version, with its segments indexed by partition. Immutable. */
+/**
+ * A table in one version, with its segments indexed by partition. Immutable.
+ *
+ * <p>The index lacks the segments that an old version subtracts. Each later version adds some, and
+ * those of a small run span most partitions.
+ */
 public final class TableFiles {
   private final Table table;
   private final SignedSegments segments;
   private final long bytes;
-  private final List<SignedSegments> byPartition = new ArrayList<>();
+  private final List<List<Segment>> addedByPartition = new ArrayList<>();
 
   TableFiles(Table table, SignedSegments segments, int partitions) {
     this.table = table;
     this.segments = segments;
     bytes = segments.all().stream().mapToLong(Segment::bytes).sum();
     for (int partition = 0; partition < partitions; partition++) {
-      byPartition.add(new SignedSegments(new ArrayList<>(), new ArrayList<>()));
+      addedByPartition.add(new ArrayList<>());
     }
-    index(SignedSegments::added);
-    index(SignedSegments::subtracted);
-  }
-
-  private void index(Function<SignedSegments, List<Segment>> side) {
-    for (Segment segment : side.apply(segments)) {
+    for (Segment segment : segments.added()) {
       for (int i = segment.firstPartition(); i <= segment.lastPartition(); i++) {
-        side.apply(byPartition.get(i)).add(segment);
+        addedByPartition.get(i).add(segment);
       }
     }
   }
@@ -59,7 +58,7 @@ public final class TableFiles {
   }
 
   int partitions() {
-    return byPartition.size();
+    return addedByPartition.size();
   }
 
   SignedSegments segments() {
@@ -67,6 +66,11 @@ public final class TableFiles {
   }
 
   SignedSegments segments(int partition) {
-    return byPartition.get(partition);
+    List<Segment> later = segments.subtracted();
+    return new SignedSegments(
+        addedByPartition.get(partition),
+        later.isEmpty()
+            ? later
+            : later.stream().filter(it -> it.overlaps(partition, partition)).toList());
   }
 }

@@ -175,6 +175,12 @@ public final class TableReader implements AutoCloseable {
         || (query.version().isPresent() && !store.kept().isSuperseded(query.version().getAsLong()));
   }
 
+  /** Returns whether the query names a version that is slow to read, as only its age keeps it. */
+  public boolean isDeep(RowQuery query) {
+    long ofToken = query.after().map(it -> PageToken.decode(it, query).version()).orElse(0L);
+    return store.kept().isDeep(query.version().orElse(ofToken));
+  }
+
   /** Returns a table's changes, unread. Fails at once if the table or a version is not there. */
   public TableChanges changes(String table, long from, long to) {
     return new TableChanges(table, at(from), at(to), store, files);
