@@ -7,10 +7,7 @@ Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issue
 
 Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
-- A writer that loses twelve races, the last two in tries of 100 s, and is then killed holds up other writers for 305 s. They cannot tell it from one that is paused for that long, which would starve.
 - Seen: since the first holds on uploads end after 5 s, a producer four times as fast as the maps, with poison in each batch, delayed the next version by 73 to 184 s, against 16 to 19 s. No test has a run place the renewed hold.
-- Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
-- Read: only a later list deletes the lists in `refetch/`. A day's lists share a folder, which HDFS limits to a million names.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
 - Read: the record budget does not stop a constructor that loops only when it is read back.
@@ -23,8 +20,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 Suspected losses and wrong answers come first.
 
-- Read: refusals and pending bytes have no budget, and the list of an old table's segments grows with the kept versions.
-- Read: a snapshot of more keys than a sixteenth of the heap holds can starve beside refetches.
 - Read: over 100,000 new files of one time are compared only within each 100,000, and otherwise taken by name.
 - Seen: a retirement that `node` refuses shows only as "not drained yet". On real hosts, `cluster status` does not count other machines' ingest processes.
 - Seen once: a worker exited with 134 at its first upload.
@@ -55,7 +50,6 @@ Suspected losses and wrong answers come first.
 - Seen: one lost entry of the batch log that no backup has makes `restore --salvage` refuse, though the later entries are readable. Only `--no-catch-up` is left, and the producers must send all later batches again.
 - Seen once, on a crowded machine: the script `a-cluster-that-has-lost-accepted-input-is-healthy` failed, with 7 missing blocks and a healthy status. It asks the status before `fsck`, so the NameNode may not have known yet.
 - Seen once, on a crowded machine: a ninth executor died in `a-killing-record-is-never-quarantined-if-pods-start-slowly`, so a count of deaths was lost.
-- Seen: with clocks days apart, staged receipts keep getting 503.
 - Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).
 
