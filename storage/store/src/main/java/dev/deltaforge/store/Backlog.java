@@ -141,7 +141,7 @@ public final class Backlog {
           String.format(
               Locale.ROOT,
               """
-              Cannot accept batch '%s': it has %,d or more files or parts of files, and %s takes at most \
+              Cannot accept batch '%s': it has at least %,d files or parts of files, and %s takes at most \
               %,d in one batch. None of it was accepted. Join small files, or send it as several \
               batches.""",
               id,
