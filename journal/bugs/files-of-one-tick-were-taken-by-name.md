@@ -10,4 +10,4 @@
 
 **Test.** `FolderOrderTest.filesOfOneTickOfTheClockAreNotTakenByName`.
 
-**Cost.** A program that writes two files with different records of one key within a tick needs `sorted_names=true`, or an ordered input.
+**Cost.** A program that writes two files with different records of one key within a tick needs `sorted_names=true`, or an ordered input whose values differ.

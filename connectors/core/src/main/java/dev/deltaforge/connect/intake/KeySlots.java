@@ -14,8 +14,7 @@ public final class KeySlots {
   /** Stands for a key that was not added, or is of another share. */
   public static final int NONE = -1;
 
-  private static final long KEYS_AT_ONCE =
-      Math.min(Runtime.getRuntime().maxMemory() / 256, 1 << 28);
+  static final long KEYS_AT_ONCE = Math.min(Runtime.getRuntime().maxMemory() / 256, 1 << 28);
 
   private final Hasher128 hasher = Hashing.xxh3_128(new SecureRandom().nextLong());
   private final long shares;

@@ -61,7 +61,7 @@ abstract class FolderCase {
   void watchAFolder() throws IOException {
     store = Store.create(Storage.at(folder.resolve("store").toString()), 2);
     runner = new ThreadRunner(store.storage(), 1);
-    driver = new JobDriver(COPY, store, runner);
+    driver = new JobDriver(job(), store, runner);
     drop = Files.createDirectories(folder.resolve("drop"));
     add("in", drop, Map.of());
   }
@@ -71,6 +71,10 @@ abstract class FolderCase {
     driver.close();
     runner.close();
     store.close();
+  }
+
+  Job job() {
+    return COPY;
   }
 
   /** Returns the store's storage as a source sees it. */
