@@ -20,7 +20,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 Suspected losses and wrong answers come first.
 
-- Read: over 100,000 new files of one time are compared only within each 100,000, and otherwise taken by name.
 - Seen: a retirement that `node` refuses shows only as "not drained yet". On real hosts, `cluster status` does not count other machines' ingest processes.
 - Seen once: a worker exited with 134 at its first upload.
 

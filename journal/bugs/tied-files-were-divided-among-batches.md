@@ -6,8 +6,8 @@
 
 **Cause.** Tied files are compared only within a batch, and both ended one early.
 
-**Fix.** A batch that must end at a file leaves out the others of that time, and so does a full listing. Over 100,000 new files that all have one time are still divided.
+**Fix.** A batch that must end at a file leaves out the others of that time, and so does a full listing. A listing whose files all have one time holds them all.
 
 **Test.** `FolderOrderTest.norDoesOneThatAChangedFileEnds`, and `LongFolderIT`.
 
-**Cost.** None.
+**Cost.** Files of one time must fit [one batch](one-batch-of-too-many-files-fills-the-heap.md), unless the source has `sorted_names`.

@@ -59,7 +59,7 @@ final class FolderQueue {
             entryOf(file)
                 .filter(it -> after == null || IN_TURN.compare(it, after) > 0)
                 .ifPresent(entries::add);
-            if (entries.size() > FILES_IN_MEMORY) {
+            while (entries.size() > FILES_IN_MEMORY && (folder.hasSortedNames() || !isOneTie())) {
               entries.pollLast();
             }
           }
@@ -85,7 +85,13 @@ final class FolderQueue {
 
   /** Returns whether more files may follow the last entry. */
   boolean isFull() {
-    return entries.size() == FILES_IN_MEMORY;
+    return entries.size() >= FILES_IN_MEMORY;
+  }
+
+  /** Files of one time must be compared, so a queue that has no others holds any number. */
+  private boolean isOneTie() {
+    return entries.first().place().isNew()
+        && entries.first().place().equals(entries.last().place());
   }
 
   private Optional<Entry> entryOf(Found file) {
