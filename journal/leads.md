@@ -11,7 +11,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
 - Read: the record budget does not stop a constructor that loops only when it is read back.
-- Read: if the live job and a build share a map with `concurrency(1)`, ticks wait for the build's whole task. A stopped `RetryingCaller` may make one call without a permit.
+- Read: if the live job and a build share a map with `concurrency(1)`, ticks wait for the build's whole task.
 - Read: a task that runs alone after a caught lack of memory waits only 10 s for the job's stray threads.
 - Read: this release's `cancel` first asks for a route that a server of 0.4.0 lacks.
 - Seen: after a loss of power, clean-up kept old versions for six minutes. A dead process's lease would explain it.
@@ -46,9 +46,10 @@ Suspected losses and wrong answers come first.
 
 ## Operating
 
+- If a source took any of a salvage's pending batches, the job's checks compare those batches with the backup's tables. [A step says so](bugs/a-salvage-publishes-a-batch-that-a-check-holds.md).
 - Seen: one lost entry of the batch log that no backup has makes `restore --salvage` refuse, though the later entries are readable. Only `--no-catch-up` is left, and the producers must send all later batches again.
 - Seen once, on a crowded machine: the script `a-cluster-that-has-lost-accepted-input-is-healthy` failed, with 7 missing blocks and a healthy status. It asks the status before `fsck`, so the NameNode may not have known yet.
-- Seen once, on a crowded machine: a ninth executor died in `a-killing-record-is-never-quarantined-if-pods-start-slowly`, so a count of deaths was lost.
+- Seen once, on a crowded machine: a ninth executor died in `a-killing-record-is-never-quarantined-if-pods-start-slowly`. Eight is the least: two in the small run, and three in each of Spark's searches. A retry that waits 20 s in vain for the news of a death would add one, without a lost count.
 - Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).
 
@@ -111,3 +112,4 @@ YARN and a real Spark installation under faults; an upgrade on YARN; a rolling u
 - By reading only: an approved hold with a poison record waits behind a later hold. Its quarantine can only follow the later batches in the log, and a version is a start of the log. Approving that hold, or a rollback, frees both.
 - A rollback beside a writer that never pauses gets in as any batch does (`SlowWriterTest`).
 - By reading only: a late `deploy` from a jar of another name was never counted as repeated on a restored store. A restore now copies deployments, and counts no repeats.
+- By reading only: a stopped `RetryingCaller` makes no call without a permit, since each try first looks whether it is stopped.

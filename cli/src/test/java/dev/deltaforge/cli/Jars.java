@@ -77,6 +77,18 @@ final class Jars {
     compile("Sizes", jar, text -> text.replace("@FIELDS@", fields));
   }
 
+  /** As {@link #sizes}, with a check that the table loses at most a third of its rows. */
+  static void checkedSizes(Path jar, String fields) throws IOException {
+    compile(
+        "Sizes",
+        jar,
+        text ->
+            text.replace("@FIELDS@", fields)
+                .replaceFirst(
+                    "(?s)((\\w+)\\.output\\(.*?;)",
+                    "$1 $2.expect(\"large\").shrinksAtMost(0.34);"));
+  }
+
   /** Compiles {@code com.example.Stock}, whose editions differ only in their bytes. */
   static void stock(Path jar, String edition) throws IOException {
     compile("Stock", jar, text -> text.replace("@EDITION@", edition));

@@ -5,6 +5,7 @@ import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -209,6 +210,52 @@ class SalvageStepsTest extends SourceCase {
     salvage(task -> {});
 
     assertThat(json("status", restored).get("version").asLong()).isGreaterThan(seen);
+  }
+
+  @Test
+  void aQuarantineOfAnEarlierRevisionSparesTheCorrection() throws IOException {
+    take("1.jsonl", "a=1 b=1");
+    json("backup", store, backup);
+    json("quarantine", store, "a");
+    json("run", store);
+    String bad = json("quarantined", store).at("/records/0/fingerprint").asText();
+    json("submit", store, file("lost=1"));
+    loseUploads();
+    json("submit", store, file("a=2"));
+    json("quarantine", store, "a", "--fingerprint", bad);
+
+    follow(salvageSteps(), task -> {});
+
+    assertThat(published(restored)).isEqualTo("a=2 b=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBatchThatACheckHoldsIsNotPublishedUnasked(boolean hasSource) throws IOException {
+    Path checked = folder.resolve("checked.jar");
+    Jars.checkedSizes(checked, Shop.PLAIN);
+    json("deploy", store, "--jar", checked);
+    take("1.jsonl", "a=1 b=1");
+    json("backup", store, backup);
+    publish(store, "c=1 d=1");
+    json("submit", store, file("a=1"));
+    loseUploads();
+    if (hasSource) {
+      arrive("2.jsonl", "a=2");
+      sync(store).succeeded();
+    }
+    String deletes = "cd".replaceAll(".", "{\"id\": \"$0\", \"deleted\": true}\n");
+    json("submit", store, Files.writeString(folder.resolve("wrong.jsonl"), deletes));
+    JsonNode steps = salvageSteps();
+
+    ((ArrayNode) steps).remove(steps.size() - 1);
+    List<String> tasks = follow(steps, task -> {});
+
+    if (hasSource) {
+      assertThat(tasks).anyMatch(it -> it.contains("The job's checks"));
+    } else {
+      run("run", restored).failed(1, "would shrink");
+    }
   }
 
   private void loseABatch() throws IOException {

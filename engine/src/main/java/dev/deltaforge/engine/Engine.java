@@ -460,10 +460,14 @@ public final class Engine {
   private NextVersion claimAfter(Version head, Optional<Draft> resumed) {
     NextVersion own = nextAfter(head).claim();
     prepared = null;
-    if (resumed.isEmpty()) {
+    if (resumed.isEmpty() && own.hasItsFiles(store.storage())) {
       return own;
     }
     own.close();
+    if (resumed.isEmpty()) {
+      LOG.warn("A file that was compacted ahead is lost, so the run does without that work.");
+      return NextVersion.after(head, store, longRounds).claim();
+    }
     return new NextVersion(resumed.get(), store.state(head.number())).claim();
   }
 

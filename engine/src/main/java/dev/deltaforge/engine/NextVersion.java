@@ -37,6 +37,7 @@ import dev.deltaforge.store.DamagedBodies;
 import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePoint;
@@ -46,9 +47,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -66,6 +69,9 @@ public final class NextVersion implements AutoCloseable {
 
   /** With those that follow progress. Each task with a record that kills may take one. */
   private static final int MOST_ATTEMPTS = ATTEMPTS + PoisonRecordException.MOST_RECORDS;
+
+  /** Files that are younger count as a run's own, so that a busy server's ticks need no look. */
+  private static final Duration TRUST = Duration.ofSeconds(2);
 
   private final Version base;
   private final Draft draft;
@@ -86,16 +92,46 @@ public final class NextVersion implements AutoCloseable {
   /** Those of the engine, if it has made this version. */
   private Optional<LongRounds> longRounds = Optional.empty();
 
+  /** The files that compaction has written for this version. */
+  private Set<String> ahead = Set.of();
+
+  private long trustedUntilNanos = System.nanoTime();
+
   /** Starts the version after the head, with the long round that was meant for it. */
   static NextVersion after(Version head, Store store, LongRounds longRounds) {
     NextVersion next =
         longRounds
             .takeFor(head)
-            .map(round -> new NextVersion(round.draft(), round.state()))
+            .map(round -> ofRound(round, store.state(head.number())))
             .orElseGet(() -> new NextVersion(store.draft(head), store.state(head.number())));
     next.longRounds = Optional.of(longRounds);
     next.damage = longRounds.damageIn(next.state).orElse(null);
     return next;
+  }
+
+  private static NextVersion ofRound(LongRounds.Finished round, State before) {
+    NextVersion next = new NextVersion(round.draft(), round.state());
+    next.ahead = filesAdded(before, round.state(), Set.of());
+    return next;
+  }
+
+  private static Set<String> filesAdded(State before, State after, Set<String> addedEarlier) {
+    Set<String> old = new HashSet<>(before.files());
+    old.removeAll(addedEarlier);
+    Set<String> added = new HashSet<>(after.files());
+    added.removeAll(old);
+    return added;
+  }
+
+  /**
+   * Returns whether what was compacted ahead can still be read. No version names those files, so no
+   * repair knows of them, and a commit would put them in the place of sound ones.
+   */
+  synchronized boolean hasItsFiles(Storage storage) {
+    return System.nanoTime() - trustedUntilNanos < 0
+        || !storage
+            .each(List.copyOf(ahead), it -> storage.size(it).isPresent() && storage.isInReach(it))
+            .contains(false);
   }
 
   /** Starts from {@code state}, which for a branch's draft need not be that of its base. */
@@ -369,7 +405,11 @@ public final class NextVersion implements AutoCloseable {
   }
 
   private synchronized boolean adopt(State compacted) {
-    state = claimed ? state : compacted;
+    if (!claimed) {
+      trustedUntilNanos = ahead.isEmpty() ? System.nanoTime() + TRUST.toNanos() : trustedUntilNanos;
+      ahead = filesAdded(state, compacted, ahead);
+      state = compacted;
+    }
     return !claimed;
   }
 

@@ -260,6 +260,13 @@ public record Quarantines(Store store, JobCode job) {
         && (batch.kind() == Batch.Kind.QUARANTINE || batch.kind() == Batch.Kind.RELEASE);
   }
 
+  /** Returns whether a batch was asked for by these words alone, without a fingerprint. */
+  public static boolean wasAskedByKeys(Batch batch, List<String> keys) {
+    String reason = batch.operation() instanceof Operation.Quarantine own ? own.reason() : "";
+    var request = new QuarantineRequest("any", Optional.empty(), keys, Optional.empty(), reason);
+    return batch.content().equals(content(request, batch.kind()));
+  }
+
   /** Returns what tells a repeat of a request from another one under the same id. */
   private static String content(QuarantineRequest request, Batch.Kind kind) {
     List<Object> asked =

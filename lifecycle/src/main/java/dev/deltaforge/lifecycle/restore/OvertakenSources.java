@@ -50,7 +50,11 @@ record OvertakenSources(
 
   /** Returns whether a source, and no producer, must bring this batch again. */
   boolean isLeftToASource(Salvage.Lacking batch) {
-    return batch.files().isEmpty() && all().keySet().stream().anyMatch(it -> isOf(it, batch));
+    return batch.files().isEmpty() && isOfASource(batch);
+  }
+
+  boolean isOfASource(Salvage.Lacking batch) {
+    return all().keySet().stream().anyMatch(it -> isOf(it, batch));
   }
 
   /** Returns those of the batches that no source has taken. */

@@ -8,6 +8,7 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.batch.OrderNote;
 import dev.deltaforge.formats.export.ReadableRecords.Withheld;
 import dev.deltaforge.formats.ingest.ContentNotes;
+import dev.deltaforge.lifecycle.quarantine.Quarantines;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.JointContent;
@@ -198,6 +199,10 @@ public final class ResendSteps {
                     FieldText.wordsOf(
                         key, HexFormat.of().parseHex("00".repeat(Partitions.PREFIX) + hex)))
             .toList();
+    if (named.size() == 1 && !Quarantines.wasAskedByKeys(batch, keys.get(0))) {
+      // It may have named another revision than the key had, and so have done nothing.
+      options.add("--fingerprint=" + named.get(0).fingerprint());
+    }
     forKeys(batch.kind().toString(), options, batch.id(), keys);
   }
 

@@ -35,6 +35,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -182,6 +183,9 @@ public record Salvage(Store old, Store restored, Path folder) {
                 .filter(it -> !it.content().equals(SourceMove.ALONE))
                 .toList()),
         steps);
+    if (!records.isEmpty()) {
+      publishForChecks(batches.tailMap(covered, false).values(), sources, steps);
+    }
     for (Lacking batch : batches.tailMap(covered, false).values()) {
       if (sources.isLeftToASource(batch)) {
         continue;
@@ -218,6 +222,28 @@ public record Salvage(Store old, Store restored, Path folder) {
     }
     restored.history().expectSalvaged(covered, id);
     steps.endOfRecords(input.get(), folder.resolve(NO_LINES), id);
+  }
+
+  /**
+   * Has the job's checks judge the later batches by the old store's tables, and not by the
+   * backup's. But every version records where the salvage has put a source, so none may lack that
+   * source's batches.
+   */
+  private void publishForChecks(
+      Collection<Lacking> later, OvertakenSources sources, ResendSteps steps) {
+    boolean hasChecks =
+        Stream.of(old, restored)
+            .flatMap(it -> Damage.unlessDamaged(() -> Jobs.current(it).graph().checks()).stream())
+            .anyMatch(it -> !it.isEmpty());
+    if (!hasChecks || later.isEmpty()) {
+      return;
+    } else if (later.stream().noneMatch(sources::isOfASource)) {
+      steps.run(false);
+      return;
+    }
+    steps.task(
+        "The job's checks have not passed the batches from '%s' on, and will compare them only with the backup's tables. Decide whether you approve them, since the last step may publish them."
+            .formatted(later.iterator().next().id()));
   }
 
   /** Returns whether readers have seen a later version of the very input that the backup has. */
@@ -325,7 +351,7 @@ public record Salvage(Store old, Store restored, Path folder) {
   private Records writeRecords(ReadableLines lines, State state, ResendSteps steps) {
     Input<?> input = lines.input();
     Path keys = folder.resolve("lost-keys.%s.jsonl".formatted(input.name()));
-    try (PrintWriter lost = new PrintWriter(Files.newBufferedWriter(keys));
+    try (PrintWriter lost = new PrintWriter(newDurableFile(keys), false, UTF_8);
         var readable =
             new ReadableRecords(
                 lines,
@@ -378,11 +404,7 @@ public record Salvage(Store old, Store restored, Path folder) {
     if (job == null) {
       return false;
     }
-    try (OutputStream out =
-            new BufferedOutputStream(
-                Files.newOutputStream(
-                    file, StandardOpenOption.CREATE_NEW, StandardOpenOption.DSYNC),
-                8 << 20);
+    try (OutputStream out = newDurableFile(file);
         ReadableLines lines = new ReadableLines(old, job, input, out)) {
       work.accept(lines);
       return true;
@@ -395,5 +417,11 @@ public record Salvage(Store old, Store restored, Path folder) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static OutputStream newDurableFile(Path file) throws IOException {
+    return new BufferedOutputStream(
+        Files.newOutputStream(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.DSYNC),
+        8 << 20);
   }
 }

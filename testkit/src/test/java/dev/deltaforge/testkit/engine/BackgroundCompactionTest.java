@@ -83,6 +83,29 @@ class BackgroundCompactionTest {
   }
 
   @Test
+  void butNotIfAFileOfThatHasBeenLostSince() throws Exception {
+    start(same -> same);
+    IntStream.range(0, 10).forEach(version -> publish(notes(version * 50, 50)));
+    driver.engine().prepare(driver.job());
+    List<String> ahead =
+        store.storage().list("input").stream()
+            .filter(it -> it.startsWith("11-"))
+            .flatMap(
+                it ->
+                    store.storage().list("input/" + it).stream().map(("input/" + it + "/")::concat))
+            .filter(it -> it.endsWith(".seg"))
+            .toList();
+    assertThat(ahead).isNotEmpty();
+    store.storage().delete(ahead);
+    // Files that were only just written are trusted, as a run's own are.
+    Thread.sleep(2100);
+
+    publish(notes(0, 50));
+
+    assertThat(store.state(11).files()).doesNotContainAnyElementsOf(ahead);
+  }
+
+  @Test
   @Timeout(120)
   void aRunAbandonsACompactionInProgressAndDoesNotWaitForIt() {
     CompletableFuture<Void> compacting = new CompletableFuture<>();

@@ -1,0 +1,13 @@
+# A salvage published a batch that a check held
+
+**Found by** an independent trial of the operator's tools.
+
+**How it showed.** A batch deleted 400 of 1,000 rows, and was held. The restored store compared the 600 with the backup's 500, and published them.
+
+**Cause.** The steps sent the records and the pending batches for one run.
+
+**Fix.** If the job has checks, a run comes between the two, so the pending batches are judged as in the old store.
+
+That is not possible if a source took any of them. Each version records the position that the salvage gave the source, so a rollback to that version would lose those batches. A step then asks the operator to decide on them.
+
+**Test.** `SalvageStepsTest.aBatchThatACheckHoldsIsNotPublishedUnasked`.
