@@ -46,8 +46,6 @@ Suspected losses and wrong answers come first.
 
 ## Operating
 
-- If a source took any of a salvage's pending batches, the job's checks compare those batches with the backup's tables. [A step says so](bugs/a-salvage-publishes-a-batch-that-a-check-holds.md).
-- Seen: one lost entry of the batch log that no backup has makes `restore --salvage` refuse, though the later entries are readable. Only `--no-catch-up` is left, and the producers must send all later batches again.
 - Seen once, on a crowded machine: the script `a-cluster-that-has-lost-accepted-input-is-healthy` failed, with 7 missing blocks and a healthy status. It asks the status before `fsck`, so the NameNode may not have known yet.
 - Seen once, on a crowded machine: a ninth executor died in `a-killing-record-is-never-quarantined-if-pods-start-slowly`. Eight is the least: two in the small run, and three in each of Spark's searches. A retry that waits 20 s in vain for the news of a death would add one, without a lost count.
 - Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage of a store whose sources and deployments have moved on since its backup. */
 class SalvageStepsTest extends SourceCase {
@@ -229,9 +230,30 @@ class SalvageStepsTest extends SourceCase {
     assertThat(published(restored)).isEqualTo("a=2 b=1");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aBatchThatACheckHoldsIsNotPublishedUnasked(boolean hasSource) throws IOException {
+  @Test
+  void aBatchThatACheckHoldsIsNotPublishedUnasked() throws IOException {
+    salvageAHeldBatch(false);
+
+    run("run", restored).failed(1, "would shrink");
+  }
+
+  @Test
+  void besideASourcesBatchTheOperatorIsAsked() throws IOException {
+    assertThat(salvageAHeldBatch(true)).anyMatch(it -> it.contains("The job's checks"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the checks compare it with the backup's table",
+      withExceptions = AssertionError.class)
+  void andItIsHeldAllTheSame() throws IOException {
+    salvageAHeldBatch(true);
+
+    run("run", restored).failed(1, "would shrink");
+  }
+
+  /** Takes all steps but the last run, and returns the tasks. */
+  private List<String> salvageAHeldBatch(boolean hasSource) throws IOException {
     Path checked = folder.resolve("checked.jar");
     Jars.checkedSizes(checked, Shop.PLAIN);
     json("deploy", store, "--jar", checked);
@@ -249,13 +271,32 @@ class SalvageStepsTest extends SourceCase {
     JsonNode steps = salvageSteps();
 
     ((ArrayNode) steps).remove(steps.size() - 1);
-    List<String> tasks = follow(steps, task -> {});
+    return follow(steps, task -> {});
+  }
 
-    if (hasSource) {
-      assertThat(tasks).anyMatch(it -> it.contains("The job's checks"));
-    } else {
-      run("run", restored).failed(1, "would shrink");
-    }
+  @Test
+  @ExpectedToFail(
+      value = "the batch log cannot be read past a lost entry",
+      withExceptions = AssertionError.class)
+  void aSalvageGetsPastALostEntryOfTheBatchLog() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    publish(store, "b=1");
+    Path entry = store.resolve("logs/batches/0/" + lastEntry());
+    json("submit", store, file("c=1"));
+    Files.delete(entry);
+
+    run("restore", backup, restored, "--catch-up-from", store, "--salvage", folder.resolve("out"))
+        .succeeded();
+  }
+
+  private int lastEntry() throws IOException {
+    return Folders.files(store.resolve("logs/batches/0")).stream()
+        .map(it -> it.getFileName().toString())
+        .filter(it -> !it.startsWith("."))
+        .mapToInt(Integer::parseInt)
+        .max()
+        .orElseThrow();
   }
 
   private void loseABatch() throws IOException {
