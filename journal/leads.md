@@ -46,6 +46,8 @@ Suspected losses and wrong answers come first.
 
 ## Operating
 
+- Seen once: a deployment stayed `held` for 90 s after its approval, on S3, after an upgrade, takeovers and a rollback. `approve` may have accepted a hold that an archived rollback had closed, so that the next try was held anew.
+- Read: a salvage drops the costly answers that were saved since the backup, so they are paid for again.
 - Seen once, on a crowded machine: the script `a-cluster-that-has-lost-accepted-input-is-healthy` failed, with 7 missing blocks and a healthy status. It asks the status before `fsck`, so the NameNode may not have known yet.
 - Seen once, on a crowded machine: a ninth executor died in `a-killing-record-is-never-quarantined-if-pods-start-slowly`. Eight is the least: two in the small run, and three in each of Spark's searches. A retry that waits 20 s in vain for the news of a death would add one, without a lost count.
 - Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.
