@@ -4,6 +4,7 @@ import static dev.deltaforge.store.Fixtures.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
@@ -101,6 +102,21 @@ class LostEntryTest {
       store.storage().delete(List.of(wayOut));
       submit(store, "next");
       assertThat(store.accepted()).isEqualTo(batches);
+    }
+  }
+
+  @Test
+  void aBatchThatOnlyADuplicatesAnswerHasConfirmedIsNotLostUnnoticed() {
+    try (Store store = Store.create(new LocalStorage(folder), 2)) {
+      submit(store, "b");
+      // As if its writer had been killed before that.
+      store.storage().delete(List.of(witnessOf(1, store)));
+      submit(store, "b");
+      store.storage().delete(List.of("logs/batches/0/1"));
+    }
+
+    try (Store store = Store.open(new LocalStorage(folder))) {
+      assertThatThrownBy(store::accepted).isInstanceOf(DamagedFileException.class);
     }
   }
 

@@ -265,7 +265,12 @@ final class GroupCommitter {
             null);
     if (added.isEmpty() && refused.isEmpty()) {
       // Without an entry, nothing has shown that the guess was right.
-      return guesses ? tryCommit(proposals) : Optional.of(new Commit(receipts, Optional.empty()));
+      if (guesses) {
+        return tryCommit(proposals);
+      } else if (before.receipts().stream().anyMatch(it -> receipts.containsKey(it.id()))) {
+        leaveTraceOf(last.getKey(), before);
+      }
+      return Optional.of(new Commit(receipts, Optional.empty()));
     }
     gate.requireUnsealed(before);
 
@@ -276,6 +281,20 @@ final class GroupCommitter {
     }
     return append(last.getKey() + 1, entry, batches)
         .map(witness -> new Commit(receipts, Optional.of(witness)));
+  }
+
+  /**
+   * A duplicate's answer confirms a batch too, whose writer may have died before its witness. A
+   * second witness would look like damage, but any later entry shows the loss of this one.
+   */
+  private void leaveTraceOf(long slot, BatchEntry newest) {
+    try {
+      if (!log.hasWitness(slot) && gate.seemsOpen(newest)) {
+        append(slot + 1, newest.next(newest.uploadFence()), List.of()).ifPresent(Witness::leave);
+      }
+    } catch (DeltaForgeException e) {
+      LoggerFactory.getLogger(GroupCommitter.class).debug("Entry {} has no witness.", slot, e);
+    }
   }
 
   /** Returns how many of the batches name each pack. */
