@@ -78,7 +78,12 @@ final class HdfsStorage implements FolderStorage {
     barriers =
         sharesCluster
             ? new Hdfs(
-                hdfs.client(), store.root(), hdfs.failoversAtBarrier(), hdfs.router(), hdfs.owner())
+                hdfs.client(),
+                store.root(),
+                hdfs.failoversAtBarrier(),
+                hdfs.fullUntilNanos(),
+                hdfs.router(),
+                hdfs.owner())
             : hdfs;
     mayBeReadOnly = store != null && !sharesCluster;
     var slow = new SlowDataNodes(System::nanoTime);
@@ -100,7 +105,10 @@ final class HdfsStorage implements FolderStorage {
 
   @Override
   public Optional<NewFile> createAhead(String path, byte[] start) {
-    return Optional.of(new HdfsWriter(hdfs, hedged, threads, path).openedAhead(start));
+    // Each open file reserves a whole block on its DataNodes.
+    return hdfs.wasLatelyFull()
+        ? Optional.empty()
+        : Optional.of(new HdfsWriter(hdfs, hedged, threads, path).openedAhead(start));
   }
 
   @Override
