@@ -10,4 +10,4 @@
 
 **Test.** `HandoverTest`, and `qa/defects/cluster/ingest-processes-that-cannot-start-stop-all-versions.py`.
 
-**Left.** On real hosts `cluster status` does not count other machines' ingest processes. `GET /v1/workers` lists them.
+`cluster status` [now counts them](cluster-status-misses-three-problems.md) on real hosts too.

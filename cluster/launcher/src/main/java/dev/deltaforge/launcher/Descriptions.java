@@ -8,6 +8,7 @@ import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.launcher.description.DescriptionFile;
 import dev.deltaforge.launcher.description.DiskFiles;
+import dev.deltaforge.launcher.description.Redundancy;
 import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.description.Secret;
 import dev.deltaforge.launcher.description.Topology;

@@ -1,25 +1,39 @@
-package dev.deltaforge.launcher;
+package dev.deltaforge.launcher.description;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.launcher.description.Daemon;
-import dev.deltaforge.launcher.description.Description;
-import dev.deltaforge.launcher.description.Role;
-import dev.deltaforge.launcher.description.Topology;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Refuses a cluster that could not spare any one machine, or any one zone. */
-final class Redundancy {
+public final class Redundancy {
   private Redundancy() {}
 
-  static void require(Description description) {
+  /** Returns why {@link #require} refuses a description, if it does. */
+  public static Optional<String> lackIn(Description description) {
+    try {
+      check(description);
+      return Optional.empty();
+    } catch (DeltaForgeException refused) {
+      return Optional.of(refused.getMessage());
+    }
+  }
+
+  public static void require(Description description) {
+    Optional<String> lack = lackIn(description);
+    if (lack.isPresent()) {
+      throw refusal(lack.get() + " Nothing was started.");
+    }
+  }
+
+  private static void check(Description description) {
     Topology topology = new Topology(description);
     int replicas =
         description.settings().getOrDefault("dfs.replication", "").matches("[12]")
@@ -98,6 +112,6 @@ final class Redundancy {
   }
 
   private static DeltaForgeException refusal(String why) {
-    return new DeltaForgeException(ErrorCode.BAD_USAGE, why + " Nothing was started.");
+    return new DeltaForgeException(ErrorCode.BAD_USAGE, why);
   }
 }

@@ -8,6 +8,7 @@ import dev.deltaforge.launcher.daemon.Program;
 import dev.deltaforge.launcher.daemon.SparkMaster;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
+import dev.deltaforge.launcher.description.Redundancy;
 import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.description.Topology;
 import dev.deltaforge.launcher.process.Probe;
@@ -24,7 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Asks daemons how they are, all at once. Other machines' Spark workers are only counted. */
+/** Asks daemons how they are, all at once. Other machines' workers are only counted. */
 final class HealthCheck {
   private static final int MOST_FILES_NAMED = 10;
   private static final int MOST_WORKERS_NAMED = 10;
@@ -45,6 +46,8 @@ final class HealthCheck {
   }
 
   ClusterStatus status() throws InterruptedException {
+    Redundancy.lackIn(cluster.description())
+        .ifPresent(why -> problems.add("every `node` refuses this description. " + why));
     List<Daemon> asked = topology.all().stream().filter(one -> allHere || isAsked(one)).toList();
     ask(asked);
     List<Entry> running = new ArrayList<>();
@@ -66,7 +69,9 @@ final class HealthCheck {
     nameNode.ifPresent(this::checkFiles);
     topology.of(Role.NAMENODE).stream().filter(states::containsKey).forEach(this::checkZones);
     int workers = liveWorkers();
-    find(Role.SERVER, DeltaForgeServer.ACTIVE);
+    if (find(Role.SERVER, DeltaForgeServer.ACTIVE).isPresent()) {
+      checkOtherIngestProcesses(Set.copyOf(asked));
+    }
     return new ClusterStatus(
         problems.isEmpty(),
         problems,
@@ -137,6 +142,23 @@ final class HealthCheck {
       problems.add("the active master is waiting for " + e.getMessage());
     }
     return live;
+  }
+
+  /** Other machines' get no entry, as they are many. */
+  private void checkOtherIngestProcesses(Set<Daemon> asked) throws InterruptedException {
+    List<Daemon> all = topology.of(Role.INGEST);
+    List<Daemon> others = all.stream().filter(it -> !asked.contains(it)).toList();
+    ask(others);
+    List<Daemon> missing = others.stream().filter(obstacles::containsKey).toList();
+    if (!missing.isEmpty()) {
+      problems.add(
+          "%d of %d ingest processes are live"
+              .formatted(all.stream().filter(states::containsKey).count(), all.size()));
+    }
+    missing.stream()
+        .limit(MOST_WORKERS_NAMED)
+        .map(it -> "%s on %s is waiting for %s".formatted(it, it.host(), obstacles.get(it)))
+        .forEach(problems::add);
   }
 
   private String tooFew(int live, int all, Role role) {

@@ -95,7 +95,9 @@ record Replicas(int dataNodes, boolean hasDoubt, int shortBlocks, List<String> u
           links.findValuesAsText("ActorState").stream().filter("RUNNING"::equals).count();
       JsonNode reports =
           Probe.attribute(host, port, "DataNode", "DataNodeActivity-*", "BlockReportsNumOps");
-      return nameNodes > 0 && reports.asLong() >= nameNodes;
+      // Until it has registered there, the active NameNode's entry is that of its predecessor.
+      boolean knowsActive = links.findValuesAsText("NamenodeHaState").contains("active");
+      return knowsActive && nameNodes > 0 && reports.asLong() >= nameNodes;
     } catch (IOException e) {
       return false;
     }

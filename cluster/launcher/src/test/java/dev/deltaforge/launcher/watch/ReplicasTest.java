@@ -77,6 +77,12 @@ class ReplicasTest {
   }
 
   @Test
+  void aDataNodeThatOnlyTheStandbyKnowsDoesNotCount() throws InterruptedException {
+    lastDataNode.putAll(reported(1, "'ActorState': 'CONNECTING', 'NamenodeHaState': 'Unknown'"));
+    assertInDoubt(2);
+  }
+
+  @Test
   void aDeadDataNodeIsADoubtUntilItsReplicasAreGivenUp() throws InterruptedException {
     nameNode.put("NumStaleDataNodes", 1);
     assertInDoubt(3);
@@ -124,8 +130,12 @@ class ReplicasTest {
   }
 
   private static Map<String, Object> reported(int times) {
-    String links = "[{'ActorState': 'RUNNING'}, {'ActorState': 'RUNNING'}]".replace('\'', '"');
-    return Map.of("BPServiceActorInfo", links, "BlockReportsNumOps", times);
+    return reported(times, "'ActorState': 'RUNNING', 'NamenodeHaState': 'active'");
+  }
+
+  private static Map<String, Object> reported(int times, String ofActive) {
+    String links = "[{'ActorState': 'RUNNING', 'NamenodeHaState': 'standby'}, {" + ofActive + "}]";
+    return Map.of("BPServiceActorInfo", links.replace('\'', '"'), "BlockReportsNumOps", times);
   }
 
   private int serve(Map<String, Object> attributes) throws IOException {
