@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -96,6 +97,29 @@ class StoreElectionIT {
 
     await(() -> second.election.leads() && !first.election.leads());
     assertThat(terms).containsExactly("first", "second");
+  }
+
+  @Test
+  void aLeaderThatRefusesOneCallStaysTheLeader() throws Exception {
+    first.refusesOnce.set(true);
+    await(() -> !first.refusesOnce.get());
+    int before = first.statuses.get();
+    await(() -> first.statuses.get() > before + 3);
+
+    assertThat(terms).containsExactly("first");
+  }
+
+  @Test
+  void aNameThatCannotBeResolvedIsNoRefusal() {
+    try (Store store = Store.open(new LocalStorage(folder.resolve("store")))) {
+      var peers = new Peers(store, new Tokens(Map.of()), Release.OWN);
+
+      // An unknown interface fails without a lookup.
+      assertThatThrownBy(peers.call("http://[::1%25unknown]:1", "any", new byte[0])::join)
+          .cause()
+          .isInstanceOfSatisfying(
+              Peers.NoReplyException.class, e -> assertThat(e.isRefused()).isFalse());
+    }
   }
 
   @Test
@@ -346,6 +370,7 @@ class StoreElectionIT {
 
   private final class Node {
     final AtomicInteger statuses = new AtomicInteger();
+    final AtomicBoolean refusesOnce = new AtomicBoolean();
     final Listener port;
     private boolean closed;
     final StoreElection election;
@@ -410,6 +435,9 @@ class StoreElectionIT {
           route.limiter(),
           call -> {
             CompletableFuture.anyOf(linkWorks, end).join();
+            if (refusesOnce.getAndSet(false)) {
+              throw LeaderRequest.serverStopping();
+            }
             route.handler().handle(call);
             statuses.addAndGet(call.path().endsWith("/status") ? 1 : 0);
           });

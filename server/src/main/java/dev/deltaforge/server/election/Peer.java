@@ -33,6 +33,9 @@ final class Peer implements AutoCloseable {
   /** A refusal proves nothing of an address that never answered: it may be behind a firewall. */
   private boolean wasReached;
 
+  /** Nor does a single one, which a proxy or a firewall gives while it reloads. */
+  private boolean wasRefused;
+
   /** The last term that it led when its port began to refuse, or 0 once the port answers again. */
   private volatile long refusedTerm;
 
@@ -113,9 +116,13 @@ final class Peer implements AutoCloseable {
     try {
       heard(channel.call(member, TOPIC, own, PeerStatus.class));
       wasReached = true;
+      wasRefused = false;
       refusedTerm = 0;
     } catch (PeerChannel.GoneException e) {
-      if (wasReached) {
+      if (wasReached && !wasRefused) {
+        wasRefused = true;
+        tell();
+      } else if (wasReached) {
         wasReached = false;
         refusedTerm = status.lastLed();
         isGone = true;

@@ -23,6 +23,7 @@ import io.javalin.http.NotFoundResponse;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.NoRouteToHostException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -30,6 +31,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
+import java.nio.channels.UnresolvedAddressException;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Arrays;
@@ -159,10 +161,18 @@ public final class Peers {
                 throw new NoReplyException(
                     url,
                     String.valueOf(failure.getCause()),
-                    failure.getCause() instanceof ConnectException);
+                    failure.getCause() instanceof ConnectException e && !hasNoRoute(e));
               }
               return resultIn(url, response, sealed);
             });
+  }
+
+  /** The JDK's client reports these as refusals too, though the other machine has said nothing. */
+  private static boolean hasNoRoute(Throwable failure) {
+    return failure != null
+        && (failure instanceof UnresolvedAddressException
+            || failure instanceof NoRouteToHostException
+            || hasNoRoute(failure.getCause()));
   }
 
   /** Completes with whether the process at a URL has answered anything within the time. */
