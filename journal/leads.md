@@ -9,7 +9,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 - Seen: since the first holds on uploads end after 5 s, a producer four times as fast as the maps, with poison in each batch, delayed the next version by 73 to 184 s, against 16 to 19 s. No test has a run place the renewed hold.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
-- Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
+- Read: [the shares of the heap](memory-shares.md) add up to more than the heap.
 - Read: the record budget does not stop a constructor that loops only when it is read back.
 - Read: if the live job and a build share a map with `concurrency(1)`, ticks wait for the build's whole task.
 - Read: a task that runs alone after a caught lack of memory waits only 10 s for the job's stray threads.
@@ -20,13 +20,10 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 Suspected losses and wrong answers come first.
 
-- Seen: a retirement that `node` refuses shows only as "not drained yet". On real hosts, `cluster status` does not count other machines' ingest processes.
 - Seen once: a worker exited with 134 at its first upload.
 
 ## Limits of the newer parts
 
-- Read: on HDFS each file that is opened ahead reserves a whole block on its DataNodes, so a nearly full disk may refuse writes sooner.
-- Read: a repeated batch can be told that it is a duplicate before its entry has a witness. That matters only if the entry's file is then lost.
 - Seen: `batches` does not name a source's files, so finding the version to roll back to takes guessing.
 - Not tried: many large uploads at once in an ingest process of 512 MB, since each now reserves 7 MiB.
 - Read: beside a deployment's build, a run gets a quarter of the cores, and so takes over four times as long.
@@ -35,7 +32,7 @@ Suspected losses and wrong answers come first.
 - A slice that fails in a reducer or a retraction, or on over 1,000 poison records, makes the run take all later slices at once.
 - Read: only a full run maps small inputs first. A sliced batch that brings a join's guard last is tried in one piece if it fills a scratch disk, but not if it fills the store's.
 - When an ingest process joins or leaves, the others' ranges of fingerprints shift, and they read much of them again.
-- Read: one refused connection deposes a leader that was reached before. Three cases of `StoreElectionIT` have margins of only 1 to 3 s.
+- Three cases of `StoreElectionIT` have margins of only 1 to 3 s.
 - Packs, and two writers of one draft's slices, have no model.
 - Seen: a job with Jackson 2.15 breaks the test kit, and `ImageIO.getImageWriter(reader)` finds no plug-in of a job.
 
@@ -48,7 +45,6 @@ Suspected losses and wrong answers come first.
 
 - Seen once: a deployment stayed `held` for 90 s after its approval, on S3, after an upgrade, takeovers and a rollback. `approve` may have accepted a hold that an archived rollback had closed, so that the next try was held anew.
 - Read: a salvage drops the costly answers that were saved since the backup, so they are paid for again.
-- Seen once, on a crowded machine: the script `a-cluster-that-has-lost-accepted-input-is-healthy` failed, with 7 missing blocks and a healthy status. It asks the status before `fsck`, so the NameNode may not have known yet.
 - Seen once, on a crowded machine: a ninth executor died in `a-killing-record-is-never-quarantined-if-pods-start-slowly`. Eight is the least: two in the small run, and three in each of Spark's searches. A retry that waits 20 s in vain for the news of a death would add one, without a lost count.
 - Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).
@@ -86,6 +82,7 @@ YARN and a real Spark installation under faults; an upgrade on YARN; a rolling u
 
 ## Tried, and held
 
+- By reading only: a probe of a scratch disk needs no deadline. One that hangs withholds its worker's heartbeat or report, as one that fails does, and `DiskWatchdog` ends each process that runs tasks.
 - A source's reload can switch an input between times and numbers, with `--confirm reset-order` (`KafkaSourceIT.aReloadCanTakeAnOrderedInputFromNumbersToTimes`). Tables fill no ordered input, and other sources make no snapshot, so there `submit` does it.
 - `source add` accepts a missing folder, which its writer may make later, or which only the servers see. Each read then fails with "There is no folder", which `status` shows.
 - A Parquet file by DuckDB can get another content hash than its JSON Lines because it has other rows: DuckDB 1.5.5's dictionary merges -0.0 with 0.0, and DuckDB itself read back none of 500. Without the dictionary, the hashes are equal.

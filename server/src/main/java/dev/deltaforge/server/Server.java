@@ -47,7 +47,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -142,9 +141,9 @@ public final class Server implements AutoCloseable {
         peers,
         () -> {
           var end = new CompletableFuture<Void>();
-          ExecutorWait wait = watchdog.during(end);
           long term = election.term();
-          Supplier<Runner> large = () -> runner(backend, wait, () -> election.hasTermAfter(term));
+          ExecutorWait wait = new Term(election, term, watchdog.during(end));
+          Supplier<Runner> large = () -> runner(backend, wait);
           Supplier<Runner> runners =
               () ->
                   backend
@@ -168,9 +167,22 @@ public final class Server implements AutoCloseable {
         });
   }
 
+  private record Term(Election election, long number, ExecutorWait watched)
+      implements ExecutorWait {
+    @Override
+    public boolean goesOn(Duration inVain) {
+      return watched.goesOn(inVain);
+    }
+
+    @Override
+    public boolean hasNoSuccessor() {
+      return !election.hasTermAfter(number);
+    }
+  }
+
   /** A new runner would take the cluster from the next leader, so there is none after the term. */
-  private static Runner runner(Backend backend, ExecutorWait wait, BooleanSupplier isDeposed) {
-    if (!wait.goesOn(Duration.ZERO) || isDeposed.getAsBoolean()) {
+  private static Runner runner(Backend backend, ExecutorWait wait) {
+    if (!wait.goesOn(Duration.ZERO) || !wait.hasNoSuccessor()) {
       throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This server no longer leads.");
     }
     return backend.runners().apply(wait);

@@ -1,6 +1,7 @@
 package dev.deltaforge.kubernetes;
 
 import dev.deltaforge.spark.spi.ClusterManager;
+import java.util.function.BooleanSupplier;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 
@@ -15,7 +16,7 @@ public final class KubernetesManager implements ClusterManager {
   }
 
   @Override
-  public void prepare(SparkConf conf) {
+  public void prepare(SparkConf conf, BooleanSupplier hasNoSuccessor) {
     // Beyond this limit Spark exits the whole server, so a cluster's own setting must not apply.
     conf.set("spark.executor.maxNumFailures", "" + Integer.MAX_VALUE);
     // After one pod ran out of memory, Spark would give all later ones a single core for good.
@@ -25,7 +26,7 @@ public final class KubernetesManager implements ClusterManager {
     // This driver has no service, and so needs no right to delete any.
     conf.setIfMissing("spark.kubernetes.driver.service.deleteOnTermination", "false");
     try {
-      RivalPods.delete(conf);
+      RivalPods.delete(conf, hasNoSuccessor);
     } catch (NoClassDefFoundError e) {
       throw new IllegalStateException("this Spark lacks its jars for Kubernetes", e);
     }

@@ -5,6 +5,7 @@ import io.fabric8.kubernetes.api.model.ObjectMeta;
 import io.fabric8.kubernetes.api.model.Pod;
 import io.fabric8.kubernetes.client.KubernetesClient;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.apache.spark.SparkConf;
 import org.apache.spark.deploy.k8s.SparkKubernetesClientFactory;
 import org.slf4j.Logger;
@@ -21,13 +22,14 @@ final class RivalPods {
   private RivalPods() {}
 
   /** Deletes those that the application with these settings displaces. */
-  static void delete(SparkConf conf) {
+  static void delete(SparkConf conf, BooleanSupplier hasNoSuccessor) {
     String own = conf.get("spark.app.name");
     try (KubernetesClient client = connect(conf)) {
       List<String> rivals =
           list(client, own).stream()
               .map(pod -> pod.getLabels().get(APPLICATION_ID))
               .distinct()
+              .filter(any -> hasNoSuccessor.getAsBoolean())
               .toList();
       for (String rival : rivals) {
         LOG.info("Deleting the pods of {}, another application of this store", rival);

@@ -101,6 +101,7 @@ final class Registration {
     List<String> others =
         Arrays.stream(state.activeApps())
             .filter(it -> displaces(it) && !isOwn(it))
+            .filter(any -> runner.hasNoSuccessor())
             .map(ApplicationInfo::id)
             .toList();
     for (String id : others) {

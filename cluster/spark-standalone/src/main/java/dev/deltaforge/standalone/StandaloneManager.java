@@ -1,6 +1,7 @@
 package dev.deltaforge.standalone;
 
 import dev.deltaforge.spark.spi.ClusterManager;
+import java.util.function.BooleanSupplier;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 
@@ -12,7 +13,7 @@ public final class StandaloneManager implements ClusterManager {
   }
 
   @Override
-  public void prepare(SparkConf conf) {
+  public void prepare(SparkConf conf, BooleanSupplier hasNoSuccessor) {
     Masters.awaitLeader(conf);
   }
 

@@ -4,6 +4,7 @@ import dev.deltaforge.spark.spi.ClusterManager;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.yarn.api.records.ApplicationReport;
@@ -38,7 +39,7 @@ public final class YarnManager implements ClusterManager {
   }
 
   @Override
-  public void prepare(SparkConf conf) {
+  public void prepare(SparkConf conf, BooleanSupplier hasNoSuccessor) {
     // This process is the driver, whatever the cluster's usual way is.
     conf.set("spark.submit.deployMode", "client");
     // YARN copies these once for each machine. The driver would send them to each executor.
@@ -46,14 +47,14 @@ public final class YarnManager implements ClusterManager {
     conf.remove("spark.jars");
     // Spark's own limit counts only the executors that we keep, and not those that we borrow.
     conf.set("spark.executor.maxNumFailures", "" + Integer.MAX_VALUE);
-    endOtherApplications(conf);
+    endOtherApplications(conf, hasNoSuccessor);
   }
 
   /** Spark itself stops an application that YARN has ended or forgotten. */
   @Override
   public void watch(SparkContext spark, Listener listener) {}
 
-  private static void endOtherApplications(SparkConf conf) {
+  private static void endOtherApplications(SparkConf conf, BooleanSupplier hasNoSuccessor) {
     YarnConfiguration settings = new YarnConfiguration();
     for (Tuple2<String, String> setting : conf.getAllWithPrefix("spark.hadoop.")) {
       settings.set(setting._1(), setting._2());
@@ -66,7 +67,8 @@ public final class YarnManager implements ClusterManager {
       yarn.init(settings);
       yarn.start();
       for (ApplicationReport other : yarn.getApplications(Set.of("SPARK"), LIVE)) {
-        if (ClusterManager.displaces(conf.get("spark.app.name"), other.getName())) {
+        if (ClusterManager.displaces(conf.get("spark.app.name"), other.getName())
+            && hasNoSuccessor.getAsBoolean()) {
           end(yarn, other);
         }
       }

@@ -14,4 +14,12 @@ public interface ExecutorWait {
    * @param inVain for how long the cluster is known to have had workers, of which none has come
    */
   boolean goesOn(Duration inVain);
+
+  /**
+   * Returns whether the store shows no later leader. If so, no application that was listed before
+   * this call is a successor's, however long this process is paused afterwards.
+   */
+  default boolean hasNoSuccessor() {
+    return true;
+  }
 }

@@ -74,7 +74,7 @@ final class Application implements AutoCloseable {
     SparkContext spark = null;
     Application application = null;
     try {
-      spark = connect(conf, manager);
+      spark = connect(conf, manager, wait);
       application = new Application(spark, kept);
 
       ClusterOffer offer = new ClusterOffer(application.registry, wait);
@@ -110,9 +110,10 @@ final class Application implements AutoCloseable {
         "This process's last application on Spark has not ended yet. Nothing was published; run again.");
   }
 
-  private static SparkContext connect(SparkConf conf, Optional<ClusterManager> manager) {
+  private static SparkContext connect(
+      SparkConf conf, Optional<ClusterManager> manager, ExecutorWait wait) {
     try {
-      manager.ifPresent(adapter -> adapter.prepare(conf));
+      manager.ifPresent(adapter -> adapter.prepare(conf, wait::hasNoSuccessor));
       return new SparkContext(conf);
     } catch (Exception e) {
       throw new DeltaForgeException(

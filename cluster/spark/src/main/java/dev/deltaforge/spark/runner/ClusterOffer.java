@@ -33,6 +33,11 @@ final class ClusterOffer implements ClusterManager.Listener {
   }
 
   @Override
+  public boolean hasNoSuccessor() {
+    return owner.hasNoSuccessor();
+  }
+
+  @Override
   public boolean hasExecutors() {
     return registry.cores() > 0;
   }

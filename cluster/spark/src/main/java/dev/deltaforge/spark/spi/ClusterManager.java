@@ -1,6 +1,7 @@
 package dev.deltaforge.spark.spi;
 
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 
@@ -15,6 +16,9 @@ public interface ClusterManager {
     /** Returns false for a leader whose term has ended. */
     boolean leads();
 
+    /** Asks the store. Call it after listing the applications to end, and before ending them. */
+    boolean hasNoSuccessor();
+
     /** Returns whether the application has an executor now. */
     boolean hasExecutors();
 
@@ -28,8 +32,12 @@ public interface ClusterManager {
   /** Returns whether this is the adapter for that value of {@code spark.master}. */
   boolean manages(String masterUrl);
 
-  /** Is called before each application starts. It may wait a while, and change the settings. */
-  void prepare(SparkConf conf);
+  /**
+   * Is called before each application starts. It may wait a while, and change the settings.
+   *
+   * @param hasNoSuccessor as {@link Listener#hasNoSuccessor}
+   */
+  void prepare(SparkConf conf, BooleanSupplier hasNoSuccessor);
 
   /**
    * Is called once the application has started, and must not block. Until that stops, the adapter
