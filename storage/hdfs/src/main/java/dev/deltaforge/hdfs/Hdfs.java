@@ -33,13 +33,11 @@ import org.apache.hadoop.security.UserGroupInformation;
  * A connection to HDFS, and the store's directory there.
  *
  * @param failoversAtBarrier what the count of failovers was at the last barrier
- * @param fullUntilNanos until when it counts as full, since a write has found no room
  */
 record Hdfs(
     DistributedFileSystem client,
     Path root,
     AtomicLong failoversAtBarrier,
-    AtomicLong fullUntilNanos,
     RouterCheck router,
     StoreOwner owner) {
   /** DataNodes run, yet none has taken a write. */
@@ -61,9 +59,6 @@ record Hdfs(
   private static final Pattern FENCED =
       Pattern.compile("NameSpace quota .*/logs is exceeded: quota=1 ");
 
-  /** It outlasts the pause before a failed run's next try. */
-  private static final Duration COUNTS_AS_FULL = Duration.ofHours(1);
-
   private static final String SERVED_STORE = "deltaforge.hdfs.served-store";
   private static final String SERVED = Folders.LOGS + "/served";
 
@@ -81,12 +76,7 @@ record Hdfs(
       client.initialize(cluster, settings);
       var owner = new StoreOwner(UserGroupInformation.getCurrentUser().getShortUserName());
       return new Hdfs(
-          client,
-          client.makeQualified(root),
-          new AtomicLong(-1),
-          new AtomicLong(System.nanoTime()),
-          new RouterCheck(),
-          owner);
+          client, client.makeQualified(root), new AtomicLong(-1), new RouterCheck(), owner);
     } catch (IOException | IllegalArgumentException e) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
@@ -140,7 +130,7 @@ record Hdfs(
   Optional<Hdfs> byInode() {
     return call("look for", "", Optional.<Long>empty(), () -> Optional.of(idOf("")))
         .map(id -> client.makeQualified(new Path("/.reserved/.inodes/" + id)))
-        .map(held -> new Hdfs(client, held, failoversAtBarrier, fullUntilNanos, router, owner));
+        .map(held -> new Hdfs(client, held, failoversAtBarrier, router, owner));
   }
 
   /** Returns the name by which {@link #resolve} knows a file. */
@@ -293,10 +283,6 @@ record Hdfs(
     return Math.max(0, client.getStatus().getRemaining() / dataNodes - unusable);
   }
 
-  boolean wasLatelyFull() {
-    return System.nanoTime() - fullUntilNanos.get() < 0;
-  }
-
   /** A full DataNode fails a write, and is then excluded as a broken one is. */
   private boolean isForLackOfRoom(String reason) {
     Matcher write = NO_TAKER.matcher(reason);
@@ -314,7 +300,6 @@ record Hdfs(
     // An exception from a server carries that server's stack trace in its message.
     String reason = cause.toString().lines().findFirst().orElse("");
     if (isForLackOfRoom(reason)) {
-      fullUntilNanos.set(System.nanoTime() + COUNTS_AS_FULL.toNanos());
       return new DiskFullException(
           "Cannot %s %s (%s).".formatted(action, resolve(path), reason), cause);
     }

@@ -78,12 +78,7 @@ final class HdfsStorage implements FolderStorage {
     barriers =
         sharesCluster
             ? new Hdfs(
-                hdfs.client(),
-                store.root(),
-                hdfs.failoversAtBarrier(),
-                hdfs.fullUntilNanos(),
-                hdfs.router(),
-                hdfs.owner())
+                hdfs.client(), store.root(), hdfs.failoversAtBarrier(), hdfs.router(), hdfs.owner())
             : hdfs;
     mayBeReadOnly = store != null && !sharesCluster;
     var slow = new SlowDataNodes(System::nanoTime);
@@ -105,10 +100,7 @@ final class HdfsStorage implements FolderStorage {
 
   @Override
   public Optional<NewFile> createAhead(String path, byte[] start) {
-    // Each open file reserves a whole block on its DataNodes.
-    return hdfs.wasLatelyFull()
-        ? Optional.empty()
-        : Optional.of(new HdfsWriter(hdfs, hedged, threads, path).openedAhead(start));
+    return Optional.of(new HdfsWriter(hdfs, hedged, threads, path).openedAhead(start));
   }
 
   @Override

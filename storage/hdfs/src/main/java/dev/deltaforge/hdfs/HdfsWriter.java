@@ -19,7 +19,7 @@ import org.apache.hadoop.fs.Options;
  * its write can be hedged. The caller fills the next piece meanwhile.
  */
 final class HdfsWriter implements NewFile {
-  private static final int FIRST_PIECE_BYTES = 4 << 20;
+  static final int FIRST_PIECE_BYTES = 4 << 20;
   private static final int LATER_PIECE_BYTES = 2 << 20;
 
   private final Hdfs hdfs;

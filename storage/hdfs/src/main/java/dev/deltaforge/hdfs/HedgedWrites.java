@@ -40,6 +40,7 @@ final class HedgedWrites {
   private final Hdfs hdfs;
   private final Executor threads;
   private final Writers writers;
+  private final SpareRoom spareRoom;
   private final Semaphore turns = new Semaphore(WRITES_AT_ONCE, true);
   private final AtomicLong usualMillis = new AtomicLong();
   private final AtomicLong usualLaterMillis = new AtomicLong();
@@ -54,13 +55,14 @@ final class HedgedWrites {
   HedgedWrites(Hdfs hdfs, Executor threads, HedgedReads reads, SlowDataNodes slow) {
     writers = new Writers(hdfs, threads, BlockPlacer.installIn(hdfs, slow), slow);
     leastDelayMillis = hdfs.duration("hedge-write-after").toMillis();
+    spareRoom = new SpareRoom(hdfs);
     this.reads = reads;
     this.hdfs = hdfs;
     this.threads = threads;
   }
 
   OpenedAhead openAhead(String path, byte[] start) {
-    return new OpenedAhead(writers, path, start);
+    return new OpenedAhead(writers, spareRoom, path, start);
   }
 
   void noteHolders(String path, SyncedFile finished) {
@@ -100,6 +102,10 @@ final class HedgedWrites {
     } else if (!ahead.get().fits(first.bytes(), first.length())) {
       ahead.get().discard();
       throw new IllegalArgumentException(path + " does not begin as it was announced.");
+    } else if (first.then() == Then.WRITE_ON) {
+      // A long file would have too many of its small blocks.
+      ahead.get().abandon();
+      return write.runBeside(patience);
     }
     return write.run(ahead.get().pipeline(), ahead.get()::await, CatchUp.NOTHING, patience);
   }

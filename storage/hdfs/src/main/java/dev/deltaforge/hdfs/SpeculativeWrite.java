@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -96,6 +97,12 @@ final class SpeculativeWrite {
     return run(first, () -> create(path, first), CatchUp.NOTHING, patience);
   }
 
+  /** As {@link #run(Patience)}, but it leaves the path to an attempt that has been given up. */
+  SyncedFile runBeside(Patience patience) throws IOException {
+    var first = new Pipeline();
+    return run(first, () -> create(stagingName(path), first), CatchUp.NOTHING, patience);
+  }
+
   /** Returns the file that got the piece: the open one, which has that pipeline, or another. */
   SyncedFile run(Pipeline first, Hdfs.Call<SyncedFile> open, CatchUp catchUp, Patience patience)
       throws IOException {
@@ -182,7 +189,7 @@ final class SpeculativeWrite {
   }
 
   private SyncedFile create(String name, Pipeline pipeline) throws IOException {
-    return new SyncedFile(hdfs, name, writers.placer(), pipeline);
+    return new SyncedFile(hdfs, name, writers.placer(), pipeline, OptionalLong.empty());
   }
 
   /** Attempts that end later then abandon their own files. */

@@ -8,6 +8,7 @@ import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -44,7 +45,11 @@ final class SyncedFile {
   private final CRC32C checksum = new CRC32C();
   private final FSDataOutputStream out;
 
-  SyncedFile(Hdfs hdfs, String path, BlockPlacer placer, Pipeline pipeline) throws IOException {
+  /**
+   * While it is open, it reserves a block of this size, or else the usual one, on its DataNodes.
+   */
+  SyncedFile(Hdfs hdfs, String path, BlockPlacer placer, Pipeline pipeline, OptionalLong blockBytes)
+      throws IOException {
     this.placer = placer;
     this.pipeline = pipeline;
     this.hdfs = hdfs;
@@ -57,10 +62,12 @@ final class SyncedFile {
         && METADATA.stream().anyMatch(folder -> path.startsWith(folder + "/"))) {
       builder.replication((short) more);
     }
-    out =
+    // With small blocks, clean-up can still commit when nothing else can be written.
+    OptionalLong own =
         LOGS_OF_CLEAN_UP.stream().anyMatch(path::startsWith)
-            ? withSmallBlocks(hdfs, builder)
-            : builder.build();
+            ? OptionalLong.of(SMALL_BLOCK_BYTES)
+            : blockBytes;
+    out = own.isPresent() ? withBlocksOf(own.getAsLong(), hdfs, builder) : builder.build();
     placer.watch(hdfs.absolute(path), pipeline);
   }
 
@@ -73,14 +80,10 @@ final class SyncedFile {
     return Math.min(replicasNeeded(hdfs), least);
   }
 
-  /**
-   * A DataNode takes no file unless a whole block fits. So with small blocks, clean-up can still
-   * commit when nothing else can be written.
-   */
-  private static FSDataOutputStream withSmallBlocks(Hdfs hdfs, HdfsDataOutputStreamBuilder builder)
-      throws IOException {
+  private static FSDataOutputStream withBlocksOf(
+      long bytes, Hdfs hdfs, HdfsDataOutputStreamBuilder builder) throws IOException {
     try {
-      return builder.blockSize(SMALL_BLOCK_BYTES).build();
+      return builder.blockSize(bytes).build();
     } catch (RemoteException e) {
       if (!String.valueOf(e.getMessage()).contains("min-block-size")) {
         throw e;

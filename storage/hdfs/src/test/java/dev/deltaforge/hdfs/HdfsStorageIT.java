@@ -29,6 +29,7 @@ import java.security.PrivilegedExceptionAction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
@@ -245,6 +246,37 @@ class HdfsStorageIT extends FolderStorageContract {
       while (storage.size("early").isPresent()) {
         Thread.sleep(10);
       }
+    }
+  }
+
+  @Test
+  void aFileThatWasOpenedAheadLeavesTheQuotaToOneThatComesFirst() throws Exception {
+    try (FolderStorage storage = connect();
+        NewFile unused = openedAhead(storage)) {
+      int active = hdfs.cluster.getNameNode(0).isActiveState() ? 0 : 1;
+      var client = hdfs.cluster.getFileSystem(active);
+      client.setQuota(new org.apache.hadoop.fs.Path("/" + directory), 1000, 3 * 200L << 20);
+
+      assertThat(storage.putIfAbsent("needed", BYTES)).isTrue();
+    }
+  }
+
+  @Test
+  void aLongFileThatWasOpenedAheadGetsTheUsualBlocks() throws Exception {
+    byte[] bytes = new byte[20 << 20];
+    new Random(1).nextBytes(bytes);
+    bytes[0] = BYTES[0];
+    try (FolderStorage storage = connect()) {
+      try (NewFile file = openedAhead(storage)) {
+        file.write(bytes, 0, bytes.length);
+        file.finish();
+      }
+
+      assertThat(OpenFile.readStart(storage, "early", bytes.length)).isEqualTo(bytes);
+      int active = hdfs.cluster.getNameNode(0).isActiveState() ? 0 : 1;
+      var client = hdfs.cluster.getFileSystem(active).getClient();
+      assertThat(client.getLocatedBlocks("/" + directory + "/early", 0).getLocatedBlocks())
+          .hasSize(1);
     }
   }
 

@@ -1,9 +1,7 @@
 package dev.deltaforge.hdfs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.zset.io.NewFile;
 import java.nio.file.Path;
@@ -18,7 +16,8 @@ class NearlyFullHdfsIT {
   private static final byte[] START = {1};
 
   @Test
-  void noFileIsOpenedAheadOnceThoseHaveTakenTheLastRoom(@TempDir Path folder) throws Exception {
+  void filesThatAreOpenedAheadLeaveRoomForTheOneThatComesFirst(@TempDir Path folder)
+      throws Exception {
     try (MiniHdfs hdfs = new MiniHdfs(folder, 3);
         FolderStorage storage = hdfs.connect("store")) {
       for (DataNode node : hdfs.cluster.getDataNodes()) {
@@ -27,16 +26,19 @@ class NearlyFullHdfsIT {
           ((FsVolumeImpl) volumes.get(1)).setCapacityForTesting(1);
         }
       }
+      hdfs.cluster.triggerHeartbeats();
       storage.makeRoot();
 
-      try (NewFile unused = storage.createAhead("early", START).orElseThrow()) {
-        hdfs.awaitBlockOf("/store/early");
-        hdfs.cluster.triggerHeartbeats();
-        assertThatThrownBy(() -> storage.putIfAbsent("needed", START))
-            .isInstanceOf(DiskFullException.class);
-      }
+      try (NewFile early = storage.createAhead("early", START).orElseThrow()) {
+        // Nothing shows that it has declined, so it gets the time to open.
+        Thread.sleep(1000);
+        assertThat(storage.putIfAbsent("needed", START)).isTrue();
 
-      assertThat(storage.createAhead("of the next try", START)).isEmpty();
+        hdfs.cluster.triggerHeartbeats();
+        early.write(START, 0, START.length);
+        early.finish();
+        assertThat(storage.size("early")).hasValue(START.length);
+      }
     }
   }
 }
