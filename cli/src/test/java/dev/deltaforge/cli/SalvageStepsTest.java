@@ -230,6 +230,39 @@ class SalvageStepsTest extends SourceCase {
     assertThat(published(restored)).isEqualTo("a=2 b=1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReleaseByFingerprintOutlastsADroppedField(boolean followsALostBatch) throws IOException {
+    store = folder.resolve("wide");
+    Path wide = jar("wide", "int size, Optional<String> colour");
+    json("init", store, "--pipeline=com.example.Sizes", "--jar", wide, "--partitions=2");
+    json("backup", store, backup);
+    String line = "{\"id\": \"a\", \"size\": 1, \"colour\": \"red\"}";
+    json("submit", store, Files.writeString(folder.resolve("red.jsonl"), line));
+    json("quarantine", store, "a");
+    publish(store, "b=1");
+    Path narrow = jar("narrow", Shop.PLAIN);
+    json("deploy", store, "--jar", narrow, "--wait");
+    String name = json("quarantined", store).at("/records/0/fingerprint").asText();
+    if (followsALostBatch) {
+      json("submit", store, file("lost=1"));
+    }
+    json("release", store, "a", "--fingerprint", name);
+    // This one names no record of its key, and so does nothing.
+    json("quarantine", store, "b", "--fingerprint", name);
+
+    salvage(
+        task -> {
+          if (task.contains("deployment")) {
+            json("deploy", restored, "--jar", narrow, "--wait");
+          } else if (followsALostBatch && task.contains("(release)")) {
+            json("release", restored, "a");
+          }
+        });
+
+    assertThat(published(restored)).isEqualTo("a=1 b=1");
+  }
+
   @Test
   void aBatchThatACheckHoldsIsNotPublishedUnasked() throws IOException {
     salvageAHeldBatch(false);

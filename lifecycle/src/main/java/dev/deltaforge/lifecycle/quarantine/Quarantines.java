@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** What an operator can do about a store's quarantine. None of it runs the job's code. */
 public record Quarantines(Store store, JobCode job) {
@@ -188,13 +189,7 @@ public record Quarantines(Store store, JobCode job) {
       // The lookup reads every pending batch, and a repeat may come from a client that timed out.
       return List.of();
     }
-    KeyLookup lookup =
-        withPending(
-            (head, batches) -> {
-              PendingRollback pending = PendingRollback.of(batches);
-              State base = store.state(pending.toVersion().orElse(head.number()));
-              return new KeyLookup(store, input, base, PendingInput.of(pending.later()), keys);
-            });
+    KeyLookup lookup = withPending((head, batches) -> lookUp(input, head, batches, keys));
     List<Operation.Revision> records = new ArrayList<>();
     for (RecordKey key : keys) {
       List<String> names = find.apply(lookup, key);
@@ -258,6 +253,42 @@ public record Quarantines(Store store, JobCode job) {
   private static boolean marksRecordsOf(Input<?> input, Batch batch) {
     return batch.input().equals(input.name())
         && (batch.kind() == Batch.Kind.QUARANTINE || batch.kind() == Batch.Kind.RELEASE);
+  }
+
+  /**
+   * Returns the keys, in hexadecimal, whose records a quarantine or a release will find under the
+   * names that it gives. Returns nothing if the batch with this number is not pending.
+   */
+  public Optional<Set<String>> keysFoundBy(
+      Batch batch, long number, List<Operation.Revision> named, List<String> keyWords) {
+    Input<?> input = job.input(Optional.of(batch.input()));
+    List<RecordKey> keys = RecordKey.parseAll(input, keyWords, store.partitions());
+    BiFunction<KeyLookup, RecordKey, List<String>> find =
+        batch.kind() == Batch.Kind.RELEASE ? KeyLookup::quarantined : KeyLookup::present;
+    return withPending(
+        (head, batches) -> {
+          long before = number - 1 - head.inputVersion();
+          if (before < 0) {
+            return Optional.empty();
+          }
+          KeyLookup lookup = lookUp(input, head, batches.subList(0, (int) before), keys);
+          return Optional.of(
+              keys.stream()
+                  .filter(
+                      key ->
+                          find.apply(lookup, key).stream()
+                              .anyMatch(
+                                  it -> named.contains(new Operation.Revision(key.hex(), it))))
+                  .map(RecordKey::hex)
+                  .collect(Collectors.toSet()));
+        });
+  }
+
+  private KeyLookup lookUp(
+      Input<?> input, Version head, List<Batch> batches, List<RecordKey> keys) {
+    PendingRollback pending = PendingRollback.of(batches);
+    State base = store.state(pending.toVersion().orElse(head.number()));
+    return new KeyLookup(store, input, base, PendingInput.of(pending.later()), keys);
   }
 
   /** Returns whether a batch was asked for by these words alone, without a fingerprint. */

@@ -4,8 +4,11 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.OrderNote;
+import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.engine.schema.Schemas;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.formats.export.ReadableRecords.Withheld;
 import dev.deltaforge.formats.ingest.ContentNotes;
 import dev.deltaforge.lifecycle.quarantine.Quarantines;
@@ -22,6 +25,8 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -176,8 +181,12 @@ public final class ResendSteps {
             List.of("source", "sync", store, source, "--replay", "--confirm=overwrite"), null));
   }
 
-  /** Repeats a quarantine or a release. */
-  void operation(Batch batch, Shape.Struct key) {
+  /**
+   * Repeats a quarantine or a release, which does nothing if it names another revision than its key
+   * has. A fingerprint says that best, but once the input's fields have changed, a salvaged record
+   * may have another. Then the old store must tell which keys are meant.
+   */
+  void operation(Batch batch, long number, Quarantines old) {
     List<String> options = new ArrayList<>(List.of("--input=" + batch.input()));
     List<Operation.Revision> named;
     if (batch.operation() instanceof Operation.Quarantine quarantine) {
@@ -190,20 +199,41 @@ public final class ResendSteps {
         return;
       }
     }
-    List<List<String>> keys =
-        named.stream()
-            .map(Operation.Revision::key)
-            .distinct()
-            .map(
-                hex ->
-                    FieldText.wordsOf(
-                        key, HexFormat.of().parseHex("00".repeat(Partitions.PREFIX) + hex)))
-            .toList();
-    if (named.size() == 1 && !Quarantines.wasAskedByKeys(batch, keys.get(0))) {
-      // It may have named another revision than the key had, and so have done nothing.
-      options.add("--fingerprint=" + named.get(0).fingerprint());
+    Input<?> input = old.job().input(Optional.of(batch.input()));
+    Map<String, List<String>> keys = new LinkedHashMap<>();
+    for (Operation.Revision it : named) {
+      byte[] routed = HexFormat.of().parseHex("00".repeat(Partitions.PREFIX) + it.key());
+      keys.put(it.key(), FieldText.wordsOf(input.keyShape(), routed));
     }
-    forKeys(batch.kind().toString(), options, batch.id(), keys);
+    List<String> words = keys.values().stream().flatMap(List::stream).toList();
+    String name = batch.kind().toString();
+    if (Quarantines.wasAskedByKeys(batch, words)) {
+      forKeys(name, options, batch.id(), List.copyOf(keys.values()));
+    } else if (Damage.unlessDamaged(() -> Schemas.in(old.store()).of(input).number() == 0)
+        .orElse(false)) {
+      String id = batch.id();
+      for (Operation.Revision it : named) {
+        // Half a fingerprint is a second name of a record, after noise.
+        if (it.fingerprint().length() == 2 * PartLayout.FINGERPRINT) {
+          List<String> own = new ArrayList<>(options);
+          own.add("--fingerprint=" + it.fingerprint());
+          forKeys(name, own, id, List.of(keys.get(it.key())));
+          id = null;
+        }
+      }
+    } else {
+      Damage.unlessDamaged(() -> old.keysFoundBy(batch, number, named, words))
+          .flatMap(found -> found)
+          .ifPresentOrElse(
+              found -> {
+                keys.keySet().retainAll(found);
+                forKeys(name, options, batch.id(), List.copyOf(keys.values()));
+              },
+              () ->
+                  task(
+                      "Repeat '%s' (%s) for the keys %s of '%s', unless a batch before it has changed their records."
+                          .formatted(batch.id(), name, keys.values(), batch.input())));
+    }
   }
 
   /** The first command takes the id, if there is one. */

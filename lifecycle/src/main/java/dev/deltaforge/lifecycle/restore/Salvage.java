@@ -14,6 +14,7 @@ import dev.deltaforge.formats.export.ReadableRecords;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
+import dev.deltaforge.lifecycle.quarantine.Quarantines;
 import dev.deltaforge.protocol.json.Json;
 import dev.deltaforge.store.BatchLogComparison;
 import dev.deltaforge.store.RollbackTarget;
@@ -186,7 +187,8 @@ public record Salvage(Store old, Store restored, Path folder) {
     if (!records.isEmpty()) {
       publishForChecks(batches.tailMap(covered, false).values(), sources, steps);
     }
-    for (Lacking batch : batches.tailMap(covered, false).values()) {
+    for (var numbered : batches.tailMap(covered, false).entrySet()) {
+      Lacking batch = numbered.getValue();
       if (sources.isLeftToASource(batch)) {
         continue;
       }
@@ -194,7 +196,7 @@ public record Salvage(Store old, Store restored, Path folder) {
       Optional<JobCode> job =
           own != null && own.kind().namesRecords() ? jobOf(own.input()) : Optional.empty();
       job.ifPresentOrElse(
-          it -> steps.operation(own, it.input(Optional.of(own.input())).keyShape()),
+          it -> steps.operation(own, numbered.getKey(), new Quarantines(old, it)),
           () -> steps.batch(batch));
     }
     sources.settle(steps);
