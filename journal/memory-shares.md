@@ -12,6 +12,7 @@
 | Kafka's batches, queues, polls and large messages | a 32nd of the heap each, for each of two sources | fetches wait, or are repeated |
 
 The shares are upper bounds that add up to more than the heap. A server that meets all of these loads at once has not been tried.
+Two resident workers of 256 MB were, once: each held half of 5 million small records, and two runs changed half of those while eight senders repeated uploads. No task or upload failed, and full collections left at most 123 MB. We did not check that their caches were full.
 
 **Options that lost.** These were judged by reading, and none was measured.
 
