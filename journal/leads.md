@@ -43,6 +43,8 @@ Suspected losses and wrong answers come first.
 
 ## Operating
 
+- Seen once, on 60 workers with a zone cut off: a new leader's links to 15 sound workers closed within 1.4 s, so Spark took the run. Neither end logged why. Both now do.
+- Seen once: while a worker's disk froze for 2 s at a time, a full run on Spark took 112 s. The activity named that worker as slow, but it was never excluded.
 - Seen once: a deployment stayed `held` for 90 s after its approval, on S3, after an upgrade, takeovers and a rollback. `approve` may have accepted a hold that an archived rollback had closed, so that the next try was held anew.
 - Read: a salvage drops the costly answers that were saved since the backup, so they are paid for again.
 - Seen once, on a crowded machine: a ninth executor died in `a-killing-record-is-never-quarantined-if-pods-start-slowly`. Eight is the least: two in the small run, and three in each of Spark's searches. A retry that waits 20 s in vain for the news of a death would add one, without a lost count.
