@@ -4,7 +4,6 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.json.Json;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,26 +19,32 @@ final class FilledFields {
 
   /** {@code kept} are the fields that the events after these offsets will fill. */
   static void check(Shape.Struct kept, MessageFormat format, Offsets from, BatchMarks marks) {
-    List<String> fields = pathsIn(kept, "").sorted().toList();
-    List<String> lacking = new ArrayList<>();
-    if (marks.has(FILLED) && !format.unskippedBefore(from).isEmpty()) {
-      lacking.addAll(fields);
-      lacking.removeAll(List.of(marks.read(FILLED, String[].class)));
-      lacking.removeIf(it -> wasNull(it.split("\\.", 2)[0], format, marks));
-    }
+    List<String> lacking = from.sum() == 0 ? List.of() : lacking(kept, format, marks);
     if (!lacking.isEmpty()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           """
           The input has gained the fields %s, and its earlier records lack their values. The source \
-          has stopped. `source sync --reload` takes all events again. If no event that was taken \
-          had such a column, and null is right for those rows, %s. Otherwise %s."""
+          has stopped. If no event that was taken had such a column, and null is right for those \
+          rows, %s. Otherwise `source sync --reload` takes all events again. If those lack some \
+          rows, first %s."""
               .formatted(
                   lacking,
                   KafkaErrors.addAgainWith(ConnectorSettings.ABSENT + "=COLUMNS"),
                   KafkaErrors.START_FROM_TABLE));
     }
-    marks.put(FILLED, Json.WIRE.tree(fields).toString());
+    marks.put(FILLED, Json.WIRE.tree(pathsIn(kept, "").sorted().toList()).toString());
+  }
+
+  /** Returns those of the fields that the input has gained since these marks were saved. */
+  static List<String> lacking(Shape.Struct kept, MessageFormat format, BatchMarks marks) {
+    if (!marks.has(FILLED)) {
+      return List.of();
+    }
+    List<String> filled = List.of(marks.read(FILLED, String[].class));
+    return pathsIn(kept, "")
+        .filter(it -> !filled.contains(it) && !wasNull(it.split("\\.", 2)[0], format, marks))
+        .toList();
   }
 
   private static boolean wasNull(String column, MessageFormat format, BatchMarks marks) {

@@ -57,6 +57,15 @@ record RewindConsent(Intake intake, Intake.Rewind rewind, Topic topic, MessageFo
           "The option 'skip' leaves out the offsets %s, which may now be those of other messages. To take them, remove the source, and add it without that option"
               .formatted(format.skipped()));
     }
+    if (intake.reloads() && format.isDebezium() && !format.skipped().isEmpty()) {
+      List<String> gained =
+          FilledFields.lacking(intake.fields(), format, new BatchMarks(intake::lastInHistory));
+      if (!gained.isEmpty()) {
+        missing.add(
+            "The rows of the messages that 'skip' leaves out lack the new fields %s, unless you have submitted a new snapshot since their deployment"
+                .formatted(gained));
+      }
+    }
     boolean mayLackKeys =
         hasGap
             || wasInOtherTopic

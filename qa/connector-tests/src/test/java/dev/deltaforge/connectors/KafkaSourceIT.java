@@ -638,7 +638,13 @@ class KafkaSourceIT {
         stops("[text]");
         assertThat(synced(Resume.RELOAD)).isEqualTo("a=1");
       }
-      case "snapshot" -> add(Map.of("format", "debezium", "skip", "0:0"));
+      case "snapshot" -> {
+        add(Map.of("format", "debezium", "skip", "0:0"));
+        stops("[text]");
+        assertThatThrownBy(() -> synced(Resume.RELOAD))
+            .hasMessageContainingAll("[text]", "new snapshot", "--confirm missing");
+        synced(Resume.RELOAD, MISSING);
+      }
       case "way back" -> library.deployBooksOf("String id");
       default -> {}
     }
