@@ -82,3 +82,8 @@ SELECT s.id, o.id, (SELECT MAX(age) - o.id FROM customers) FROM orders o JOIN sh
 SELECT id, CASE WHEN qty > 1000 THEN (SELECT MAX((SELECT o.id FROM orders o WHERE o.id > s.id)) FROM shops s) END FROM orders
 SELECT id, CASE WHEN qty > 1000 THEN (SELECT MAX(SUBSTRING(city, 1, staff - 100)) FROM shops) END FROM orders
 SELECT id, CASE WHEN qty > 1000 THEN (SELECT COUNT(*) FROM shops WHERE staff = (SELECT c.age FROM customers c)) END FROM orders
+SELECT id FROM (SELECT id, 0 AS n FROM orders) g WHERE CASE WHEN n <> 0 THEN (SELECT MAX(staff / g.n) FROM shops) END IS NULL
+SELECT id, CASE WHEN qty > 1000 THEN (SELECT MAX(staff % (1 - 1)) FROM shops) END FROM orders
+SELECT id, CASE WHEN qty > 1000 THEN (SELECT MAX(SUBSTRING(city, 1, -1)) FROM shops) END FROM orders
+SELECT id FROM orders WHERE CASE WHEN cents > 0 THEN qty > 5 ELSE id IS NOT NULL END
+SELECT id, CASE WHEN id > 3 THEN NOT id > 5 ELSE NOT (FALSE AND TRUE) END FROM orders

@@ -54,7 +54,11 @@ public final class CalciteCompiler implements SqlCompiler {
     List<String> changed = new ArrayList<>();
     Map<String, String> sources = script.sources();
     for (String view : script.views()) {
-      if (!JobJar.sourceIn(jar, view).equals(sources.get(Source.classOf(view)))) {
+      String old =
+          JobJar.sourceIn(jar, view)
+              .replace("((Boolean) (true))", "Boolean.TRUE")
+              .replace("((Boolean) (false))", "Boolean.FALSE");
+      if (!old.equals(sources.get(Source.classOf(view)))) {
         changed.add(view);
       }
     }

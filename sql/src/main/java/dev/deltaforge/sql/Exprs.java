@@ -176,14 +176,22 @@ final class Exprs {
 
   /** Returns whether it can fail on a row otherwise than by an overflow. */
   static boolean isPartial(Expr value) {
-    if (value.columns().isEmpty()) {
-      return false;
-    }
     return (value instanceof Call call
             && (PARTIAL_IN_LAST.matcher(call.template()).find()
-                ? !call.operands().get(call.operands().size() - 1).columns().isEmpty()
-                : PARTIAL.matcher(call.template()).find()))
+                ? !isPositive(call.operands().get(call.operands().size() - 1))
+                : !value.columns().isEmpty() && PARTIAL.matcher(call.template()).find()))
         || value.operands().stream().anyMatch(Exprs::isPartial);
+  }
+
+  /** Knows only of constants, and of their casts and products. */
+  private static boolean isPositive(Expr value) {
+    if (value instanceof Literal number) {
+      return number.java() != null && number.java().matches("[^-]*[1-9].*");
+    }
+    return value instanceof Call call
+        && (call.template().contains("multiply")
+            || (call.operands().size() == 1 && !call.template().matches(".*(negate|-).*")))
+        && call.operands().stream().allMatch(Exprs::isPositive);
   }
 
   /** A text takes the type of what it meets, as in {@code day > '2027-01-31'}. */
