@@ -199,6 +199,8 @@
 - [Renamed words](renamed-words.md)
 - [The targets for speed, and what stands in their way](speed-targets.md)
 - [Where the time goes, on 40 machines](where-the-time-goes-2.md)
+- [Where the manual of 0.4.0 contradicted itself](contradictions.md)
+- [Pushing the limits](pushing-the-limits.md)
 
 ## A job's code
 

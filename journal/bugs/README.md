@@ -5,6 +5,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 
 - [A 304 of a page that the store lacked was accepted in silence](a-304-of-a-page-that-the-store-lacks-is-accepted.md)
 - [A CSV header of 0.3.0 stopped a replay](a-csv-header-of-0.3.0-stops-a-replay.md)
+- [A Debezium input never got its new field](a-debezium-input-never-got-its-new-field.md)
 - [A Hive-style folder was missed from inside, or with a long line](hive-folder-is-missed-from-inside-or-with-a-long-line.md)
 - [A Hudi partition brought back deleted rows](a-hudi-partition-brings-back-deleted-rows.md)
 - [A Parquet MAP for a record became nulls](parquet-map-into-a-record-becomes-nulls.md)
@@ -49,11 +50,13 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A bare `approve` published a result that nobody saw](a-bare-approve-publishes-a-result-that-nobody-saw.md)
 - [A batch after a lost, published entry was never published](a-batch-after-a-lost-published-entry-is-never-published.md)
 - [A batch of 0.1 with trailing zeros was refused when it was repeated](a-decimal-batch-of-0-1-is-refused-when-repeated.md)
+- [A batch of many files failed only once all were sent](a-batch-of-many-files-failed-only-once-all-were-sent.md)
 - [A batch passed by the checks of a live job that failed to load](a-batch-passes-by-the-checks-of-a-live-job-that-failed-to-load.md)
 - [A batch that was once refused got 503 for ever](a-once-refused-batch-gets-503-for-ever.md)
 - [A batch that was refused for a revisit was accepted by its first try](a-batch-that-is-refused-for-a-revisit-is-accepted-by-its-first-try.md)
 - [A batch that was repeated after an upgrade was refused as other content](a-warc-repeated-after-the-upgrade-is-refused.md)
 - [A batch without --input went to a job that never went live](batch-without-input-goes-to-a-job-that-never-goes-live.md)
+- [A begun entry damaged a foreign copy](a-begun-entry-damages-a-foreign-copy.md)
 - [A block that vanished on Spark got the job blamed](a-vanished-block-gets-the-job-blamed.md)
 - [A boot with a slow clock dropped a consumer's unread changes](a-boot-with-a-slow-clock-drops-a-consumers-unread-changes.md)
 - [A boot with a slow clock ended a pin](a-boot-with-a-slow-clock-ends-a-pin.md)
@@ -110,10 +113,12 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A cleaner with a slow clock shortened others' pins](a-cleaner-with-a-slow-clock-shortens-pins.md)
 - [A client waited for ever after a reboot of its server](client-waits-for-ever-after-a-reboot.md)
 - [A client waited for ever on a dropped connection](client-waits-for-ever-on-a-dropped-connection.md)
+- [A clock that was days behind lost each long upload](a-clock-days-behind-lost-each-long-upload.md)
 - [A clock that was seconds behind stopped a Kafka source for good](a-slow-clock-stops-a-kafka-source-for-good.md)
 - [A clone in its original's place deletes its input (open)](a-clone-in-its-originals-place-deletes-its-input.md)
 - [A clone that went on first deleted its original's input](a-clone-that-goes-on-first-deletes-its-originals-input.md)
 - [A cloned volume deleted its original's input](a-cloned-volume-deletes-its-originals-input.md)
+- [A closed index made each load of the OpenSearch sink fail](a-closed-index-stopped-the-opensearch-sink.md)
 - [A cluster could not start in a folder with an accent](a-cluster-cannot-start-in-a-folder-with-an-accent.md)
 - [A cluster of three workers stopped when one was lost](a-cluster-of-three-workers-stops-when-one-is-lost.md)
 - [A column in a file overrode its partition's value](a-column-in-a-file-overrides-its-partition-value.md)
@@ -121,6 +126,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A comma bound as tightly as a join](a-comma-bound-as-tightly-as-a-join.md)
 - [A command gave up on a restarting server](command-gives-up-on-a-restarting-server.md)
 - [A comment stopped the PostgreSQL sink](a-comment-stopped-the-postgres-sink.md)
+- [A commit from outside cost an Iceberg table its tag](an-outside-commit-cost-an-iceberg-table-its-tag.md)
 - [A compaction brought back what a lake source had skipped](a-compaction-brings-back-what-a-lake-source-skipped.md)
 - [A completed list got a sound record quarantined](a-completed-list-quarantines-a-sound-record.md)
 - [A compressed 403 refused its archive](a-compressed-403-refuses-its-archive.md)
@@ -152,6 +158,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A costly map's initializer that filled a shared map mixed rows](a-costly-maps-initializer-that-fills-a-shared-map-mixes-rows.md)
 - [A costly map's last failure could spoil later answers](a-costly-maps-last-failure-spoils-later-answers.md)
 - [A costly map's token file made runs full](a-costly-maps-token-file-makes-runs-full.md)
+- [A crowd of uploads took all threads](a-crowd-of-uploads-took-all-threads.md)
 - [A cut WARC record swallowed the next](cut-warc-record-swallows-the-next.md)
 - [A cut WARC record with only a payload digest swallowed the next](cut-warc-record-with-a-payload-digest-swallows-the-next.md)
 - [A cut answer is a step without changes](a-cut-answer-is-a-step-without-changes.md)
@@ -187,8 +194,11 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A double was still rounded if the upgrade came during its deployment](a-double-is-rounded-after-an-upgrade-during-its-deployment.md)
 - [A dozen slow clients shut out large uploads](a-dozen-slow-clients-shut-out-large-uploads.md)
 - [A drop after noise ended a quarantine](a-drop-after-noise-ends-a-quarantine.md)
+- [A dropped field that was noise ended a quarantine](a-dropped-field-that-was-noise-ends-a-quarantine.md)
+- [A dropped input could not be exported after ten deployments](a-dropped-input-cannot-be-exported-after-ten-deployments.md)
 - [A dropped input uses up the quarantine limit](dropped-input-uses-up-the-quarantine-limit.md)
 - [A dropped table lost all its Iceberg tags](a-dropped-table-loses-all-its-iceberg-tags.md)
+- [A duplicate's answer confirmed an entry without a witness](a-duplicates-answer-confirms-an-entry-without-a-witness.md)
 - [A failed deployment's answers went to a corrected function](abandoned-answers-return-unannounced.md)
 - [A failed replay takes away the choice to skip](a-failed-replay-takes-away-the-choice-to-skip.md)
 - [A failed scratch disk flooded the lasting disks with logs](a-failed-scratch-disk-floods-the-lasting-disks-with-logs.md)
@@ -212,6 +222,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A file that was added below a walked folder mixed rows](a-file-added-below-a-walked-folder-mixes-rows.md)
 - [A file that was added to a folder which a library lists mixed rows](a-file-added-to-a-folder-that-a-library-lists-mixes-rows.md)
 - [A file that was corrected before the rollback undid newer files](a-file-corrected-before-the-rollback-undoes-newer-files.md)
+- [A file that was opened ahead replaced a finished one](a-file-opened-ahead-replaces-a-finished-one.md)
 - [A file that was read on first use mixed rows](file-read-on-first-use-mixes-rows-without-warning.md)
 - [A file whose name a step computed mixed rows](a-file-whose-name-is-computed-mixes-rows.md)
 - [A final pipeline stopped the OpenSearch sink](a-final-pipeline-stops-the-opensearch-sink.md)
@@ -245,6 +256,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A full HDFS was not known as full](a-full-hdfs-is-not-known-as-full.md)
 - [A full backlog gave a source advice that it cannot follow](a-full-backlog-keeps-out-a-sources-correction.md)
 - [A full ext4 disk kept the files of dead runs](a-full-ext4-disk-keeps-the-files-of-dead-runs.md)
+- [A full network restarted a large run](a-full-network-restarts-a-large-run.md)
 - [A full run stopped all versions while it checked the kept ones](a-full-run-stopped-all-versions-while-it-checked-the-kept-ones.md)
 - [A full run that switched jobs erased too little, and did not say so](a-full-run-that-switches-jobs-erases-too-little.md)
 - [A full run with a smaller heap quarantined kept records](a-full-run-with-a-smaller-heap-quarantines-kept-records.md)
@@ -297,6 +309,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A killed cancel with a fast clock cancelled every run](a-killed-cancel-with-a-fast-clock-cancels-every-run.md)
 - [A killed clean-up left its trash](a-killed-clean-up-leaves-its-trash.md)
 - [A killed server's compaction kept its files](a-killed-servers-compaction-keeps-its-files.md)
+- [A killed slow writer held the others for five minutes](a-killed-slow-writer-held-the-others-for-five-minutes.md)
 - [A killing record was never quarantined if each start had a new temporary folder](a-killing-record-is-never-quarantined-if-each-start-has-a-new-tmp.md)
 - [A killing record was never quarantined if pods started slowly](a-killing-record-is-never-quarantined-if-pods-start-slowly.md)
 - [A lack of memory in a future went unseen](a-lack-of-memory-in-a-future-goes-unseen.md)
@@ -308,6 +321,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A large page exhausted a small server's heap](a-large-page-exhausts-a-small-servers-heap.md)
 - [A late `sink sync` took the target back from a restored store](a-late-sink-sync-takes-the-target-back.md)
 - [A late batch for a dropped input failed a deployment](a-late-batch-for-a-dropped-input-fails-a-deployment.md)
+- [A late cancellation took a later preview's rows](a-late-cancellation-takes-a-later-previews-rows.md)
 - [A late change to a huge array is seen until a later row undoes it (open)](a-late-change-to-a-huge-array-that-a-later-row-undoes-is-seen.md)
 - [A late copy of `cancel` stopped a later run](a-late-cancel-stops-a-later-run.md)
 - [A late line revived what a snapshot had deleted](a-late-line-revives-what-a-snapshot-deleted.md)
@@ -338,7 +352,10 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A long chain of streams had sound records blamed](a-long-chain-of-streams-blames-sound-records.md)
 - [A long name in the inbox was never taken, or never returned](long-inbox-name-is-never-taken-or-returned.md)
 - [A long replay dropped files that were deleted meanwhile](a-long-replay-drops-files-that-are-deleted-meanwhile.md)
+- [A long round outlasted another process's erasing](a-long-round-outlasts-another-processes-erasing.md)
+- [A long run waited too long for silent holders](a-long-run-waits-too-long-for-silent-holders.md)
 - [A long set in one line froze a server](a-long-set-in-one-line-freezes-a-server.md)
+- [A loss of power emptied a salvage's lost keys](a-loss-of-power-empties-a-salvages-lost-keys.md)
 - [A loss of power emptied the operator's settings](a-loss-of-power-empties-the-operators-settings.md)
 - [A lost scratch folder stopped all versions](lost-scratch-folder-stops-all-versions.md)
 - [A lowered retention hid a shared input's tombstone](a-lowered-retention-hid-a-shared-inputs-tombstone.md)
@@ -351,6 +368,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A map that keeps its zeros passed the check of the laws](a-map-that-keeps-its-zeros-passes-the-check.md)
 - [A map's set-up gets a sound record quarantined](a-maps-set-up-gets-a-sound-record-quarantined.md)
 - [A merge in place miscounted equal values](merge-in-place-miscounts-equal-values.md)
+- [A method reference hid a lack of memory](a-method-reference-hides-a-lack-of-memory.md)
 - [A missing inbox path was a duplicate of another input's batch](missing-inbox-path-is-a-duplicate-of-another-input.md)
 - [A model of a library that counts processors mixed rows](a-model-of-a-library-that-counts-processors-mixes-rows.md)
 - [A model that only the workers had mixed rows](a-model-that-only-workers-have-mixes-rows.md)
@@ -359,6 +377,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A moved store could not take its metadata from a backup](a-moved-store-cannot-take-its-charter-from-a-backup.md)
 - [A name that starts with -h submitted nothing, with exit 0](a-name-that-starts-with-dash-h-submits-nothing-with-exit-0.md)
 - [A narrowed `DECIMAL` kept values that do not fit](a-narrowed-decimal-kept-values-that-do-not-fit.md)
+- [A negated constant made a class that Java cannot load](a-negated-constant-made-a-class-that-cannot-load.md)
 - [A nested Parquet column was missed without a warning](a-nested-parquet-column-is-missed-without-a-warning.md)
 - [A new Java let a held deployment replace the live job](a-new-java-lets-a-held-deployment-replace-the-live-job.md)
 - [A new PostgreSQL column was out of order](a-new-postgres-column-is-out-of-order.md)
@@ -539,6 +558,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A revisit of a fetch in an earlier batch left a stale page](warc-revisit-of-an-earlier-batch-leaves-a-stale-page.md)
 - [A revisit of an earlier fetch left a stale page](warc-revisit-of-an-older-capture-leaves-a-stale-page.md)
 - [A revisit of another URL left a stale page](warc-revisit-of-another-url-leaves-a-stale-page.md)
+- [A revoked restore left logs that could take over](a-revoked-restore-leaves-logs-that-could-take-over.md)
 - [A rewritten lake file released its quarantined records](a-rewritten-lake-file-releases-its-quarantined-records.md)
 - [A rollback after a salvage returned a source to the backup's position](a-rollback-after-a-salvage-returned-to-the-backups-position.md)
 - [A rollback could replace every record without `--confirm`](a-rollback-replaces-every-record-unconfirmed.md)
@@ -556,15 +576,21 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A run that found a damaged body still failed after resending](a-run-that-found-a-damaged-body-fails-after-resending.md)
 - [A running server filled a lost entry's slot again, despite its witness](a-running-server-refills-a-lost-entry-despite-its-witness.md)
 - [A salvage after one small lost file wrote no record](a-salvage-after-one-small-lost-file-writes-no-record.md)
+- [A salvage asked for a rollback that could not be made](a-salvage-asks-for-a-rollback-that-cannot-be-made.md)
 - [A salvage brought back deleted records](a-salvage-brings-back-deleted-records.md)
+- [A salvage dropped a release or a quarantine by fingerprint](a-salvage-drops-a-release-by-fingerprint.md)
 - [A salvage dropped quarantined records and remembered deletes](a-salvage-drops-quarantined-records-and-remembered-deletes.md)
 - [A salvage listed a batch of changes as a snapshot](a-salvage-lists-a-batch-of-changes-as-a-snapshot.md)
+- [A salvage published a batch that a check held](a-salvage-publishes-a-batch-that-a-check-holds.md)
+- [A salvage quarantined the correction of a record](a-salvage-quarantines-the-correction-of-a-record.md)
 - [A salvage said to deploy a cancelled job](a-salvage-says-to-deploy-a-cancelled-job.md)
+- [A salvage's replay undid a later batch, or named a removed source](a-salvages-replay-undoes-a-later-batch.md)
 - [A saved record came back changed](a-saved-record-comes-back-changed.md)
 - [A scan of the job's jars finds nothing](a-scan-of-the-jobs-jars-finds-nothing.md)
 - [A scratch disk that is full for a moment fails a sound deployment](a-scratch-disk-that-is-full-for-a-moment-fails-a-sound-deployment.md)
 - [A scratch folder that a library deleted failed the run](a-scratch-folder-that-a-library-deletes-fails-the-run.md)
 - [A sealed store takes files from the inbox](a-sealed-store-takes-files-from-the-inbox.md)
+- [A second `define` that failed ended a deployment](a-second-define-that-fails-ends-a-deployment.md)
 - [A second constructor turns off the test kit's guard](a-second-constructor-turns-off-the-test-kits-guard.md)
 - [A second outage ended a long request at once](second-outage-ends-a-long-request-at-once.md)
 - [A second replay brings back what the operator skipped](a-second-replay-brings-back-what-the-operator-skipped.md)
@@ -613,6 +639,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A small result window stopped the OpenSearch sink](a-small-result-window-stops-the-opensearch-sink.md)
 - [A snapshot deleted a batch that was accepted while its guard looked](snapshot-guard-misses-a-batch-accepted-meanwhile.md)
 - [A snapshot in milliseconds replaced newer records](a-snapshot-in-milliseconds-replaces-newer-records.md)
+- [A snapshot larger than the heap starved beside refetches](a-snapshot-larger-than-the-heap-starved-beside-refetches.md)
 - [A snapshot of a file that was still open deleted the rest](a-snapshot-of-an-open-file-deletes-the-rest.md)
 - [A snapshot of many files slipped past its guard](snapshot-of-many-files-slips-past-its-guard.md)
 - [A snapshot starved beside refetches](a-snapshot-starves-beside-refetches.md)
@@ -624,6 +651,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A source takes one second's files by name](a-source-takes-one-seconds-files-by-name.md)
 - [A source that lost its position goes on and skips messages](a-source-that-lost-its-position-goes-on-and-skips-messages.md)
 - [A source's warnings showed URLs to any reader](a-sources-warnings-show-urls-to-any-reader.md)
+- [A stage for hot keys turned a run into a full one](a-stage-for-hot-keys-turns-a-run-into-a-full-one.md)
 - [A staged export discarded quarantined records](a-staged-export-discards-quarantined-records.md)
 - [A staged file passed by the new job's check](staged-file-passes-by-the-new-check.md)
 - [A stale catalog cost a committed version its files](a-stale-catalog-cost-a-committed-version-its-files.md)
@@ -641,6 +669,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A stylesheet from a `StAXSource` mixed rows](a-stylesheet-from-a-stax-source-mixes-rows.md)
 - [A stylesheet that included one from a service mixed rows](a-stylesheet-that-includes-one-from-a-service-mixes-rows.md)
 - [A stylesheet with a stamp could not run on Spark](a-stylesheet-with-a-stamp-cannot-run-on-spark.md)
+- [A subquery of a group read another column](a-subquery-of-a-group-read-another-column.md)
 - [A sum before `||` was added to the joined text](a-sum-before-two-bars-was-added-to-the-joined-text.md)
 - [A sum that overflowed was published as a negative number](a-sum-that-overflows-is-published-as-a-negative-number.md)
 - [A sync lost a race to a step that had ended](a-sync-loses-a-race-to-a-step-that-has-ended.md)
@@ -669,16 +698,19 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A trial restore made the original's version numbers jump](a-trial-restore-makes-the-originals-version-numbers-jump.md)
 - [A user without a name got a folder called `?`](a-user-without-a-name-gets-a-folder-called-question-mark.md)
 - [A user's primary key gave PostgreSQL stale rows](a-users-primary-key-gives-postgres-stale-rows.md)
+- [A user's sort order stopped the Iceberg sink](a-users-sort-order-stopped-the-iceberg-sink.md)
 - [A user's tag made an Iceberg table on HDFS unreadable](a-users-tag-makes-an-iceberg-table-on-hdfs-unreadable.md)
 - [A variable that a record picks from a copy of all mixes rows](a-variable-that-a-record-picks-from-a-copy-of-all-mixes-rows.md)
 - [A verified backup could not be restored onto HDFS](verified-backup-cannot-be-restored-onto-hdfs.md)
 - [A verified backup was refused by the restore](a-verified-backup-is-refused-by-the-restore.md)
+- [A version after a whole repair named a lost file](a-version-after-a-whole-repair-names-a-lost-file.md)
 - [A version lacks records that its input version has](a-version-lacks-records-that-its-input-version-has.md)
 - [A waiting decimal let the live job read 12.000 as 12](a-waiting-decimal-lets-the-live-job-read-12000-as-12.md)
 - [A waiting deployment erased a column in the live job](a-waiting-deployment-erases-a-debezium-column-in-the-live-job.md)
 - [A waiting deployment publishes a replayed held batch](a-waiting-deployment-publishes-a-replayed-held-batch.md)
 - [A waiting job changed exports, floats and unnamed inputs](a-waiting-job-changes-exports-floats-and-unnamed-inputs.md)
 - [A waiting job's `body` dropped the live job's fetches](a-waiting-jobs-body-drops-the-live-jobs-fetches.md)
+- [A waiting job's field hid a sound revisit](a-waiting-jobs-field-hides-a-sound-revisit.md)
 - [A waiting job's respelled field changed the live job's text from CSV](a-waiting-respelled-field-changes-the-live-jobs-csv-text.md)
 - [A walk of a sorted copy of the variables could not run on Spark](a-walk-of-a-sorted-copy-of-the-variables-cannot-run-on-spark.md)
 - [A walk that read only names mixed rows](a-walk-that-reads-only-names-mixes-rows.md)
@@ -690,9 +722,11 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A worker that was paused for long never rejoined](a-worker-that-was-paused-for-long-never-rejoins.md)
 - [A worker that was slow to load a model ended again and again](a-worker-that-is-slow-to-load-a-model-ends-again-and-again.md)
 - [A worker whose scratch disk had failed stayed healthy](a-worker-whose-scratch-disk-has-failed-stays-healthy.md)
+- [A worker without a task dropped its pieces](a-worker-without-a-task-drops-its-pieces.md)
 - [A worker's fifth executor crashed for ever](a-workers-fifth-executor-crashes-for-ever.md)
 - [A worker's full heap gave sound uploads a 500](a-workers-full-heap-gives-uploads-a-500.md)
 - [A writer that died in a commit stopped an Iceberg source for good](a-writer-that-dies-in-a-commit-stops-an-iceberg-source.md)
+- [A wrong clock shortened Iceberg's `grace`](a-wrong-clock-shortened-icebergs-grace.md)
 - [A zone, or a plug-in's setting, mixed rows](a-zone-or-a-plug-ins-setting-mixes-rows.md)
 - [Abandoned connections held up a server without tokens](abandoned-connections-hold-up-a-server-without-tokens.md)
 - [Adding a sink again ends its pause in a copy](adding-a-sink-again-ends-its-pause-in-a-copy.md)
@@ -702,6 +736,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [After a restore, a server on the old store accepted batches](server-left-on-the-old-store-loses-batches.md)
 - [After a restore, published inbox files came back as unaccepted](a-restore-returns-published-inbox-files-as-unaccepted.md)
 - [After a restore, the servers waited for what had been repeated](servers-wait-for-what-was-repeated.md)
+- [After a salvage, a repeated batch counted twice](after-a-salvage-a-repeated-batch-counts-twice.md)
+- [After a salvage, readers got the backup's version](after-a-salvage-readers-get-the-backups-version.md)
 - [After an order was added, an old line of the other kind won](after-an-order-is-added-an-old-line-of-the-other-kind-wins.md)
 - [After an upgrade a record passed by the job's check](after-an-upgrade-a-record-passes-by-the-jobs-check.md)
 - [After an upgrade, a new job that failed stopped every run](a-failing-job-after-an-upgrade-stops-every-run.md)
@@ -764,6 +800,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An index on a dropped and a moved column stopped the PostgreSQL sink](an-index-on-a-dropped-and-a-moved-column-stops-the-postgres-sink.md)
 - [An index that later became the identity deleted another row](a-later-index-as-identity-deletes-another-row.md)
 - [An ingest process never got over a lost scratch folder](an-ingest-process-never-gets-over-a-lost-scratch-folder.md)
+- [An ingest process spooled uploads in the clear](an-ingest-process-spools-uploads-in-the-clear.md)
 - [An input's check had no time limit](an-inputs-check-has-no-time-limit.md)
 - [An interrupted `verify` stopped clean-up for ten minutes](an-interrupted-verify-stops-clean-up.md)
 - [An interrupted reload did not start over](an-interrupted-reload-does-not-start-over.md)
@@ -797,6 +834,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An upgrade forgot the payloads of undone pending archives](an-upgrade-forgets-the-payloads-of-undone-pending-archives.md)
 - [An upgrade from `c24ba823` can mix the answers of two prompts](an-upgrade-from-c24ba823-mixes-two-prompts.md)
 - [An upgrade mixed the rows of `tryFlatMap`](an-upgrade-mixes-the-rows-of-try-flat-map.md)
+- [An upgrade without inodes spent the reserve](an-upgrade-without-inodes-spent-the-reserve.md)
 - [An upgrade, or a waiting deployment, let an edited prompt keep its answers](an-upgrade-lets-an-edited-prompt-keep-its-answers.md)
 - [An upgraded Kafka source loses a sound position (open)](an-upgraded-kafka-source-loses-a-sound-position.md)
 - [An upgraded Kafka source stopped at a quoted tombstone](an-upgraded-kafka-source-stopped-at-a-quoted-tombstone.md)
@@ -821,6 +859,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Both checks passed a sum of doubles over a `float` field](test-kit-passes-a-sum-of-doubles.md)
 - [CSV was read as other rows than its writer meant](csv-is-read-as-other-rows-than-were-meant.md)
 - [CSV was refused for good after the advised deployment](csv-is-refused-for-good-after-the-advised-deployment.md)
+- [Calls took turns at a silent NameNode](calls-take-turns-at-a-silent-namenode.md)
 - [Changes on the command line follows another history](changes-on-the-command-line-follows-another-history.md)
 - [Changing an Iceberg sink lost all its tags](changing-an-iceberg-sink-loses-all-its-tags.md)
 - [Clean-up aborted no unfinished upload on MinIO](clean-up-aborts-no-unfinished-upload-on-minio.md)
@@ -855,7 +894,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Executors lacked a library for the check of saved records](executors-lack-a-library-for-the-check-of-saved-records.md)
 - [Executors with other settings published wrong rows](executors-with-other-settings-publish-wrong-rows.md)
 - [Files of one tick of the clock were taken by name](files-of-one-tick-were-taken-by-name.md)
+- [Files of one time were divided among batches](tied-files-were-divided-among-batches.md)
 - [Files that a costly map read for each value hid a step's new file](files-that-a-costly-map-reads-for-each-value-hide-a-steps-new-file.md)
+- [Files that were opened ahead took the last room](files-opened-ahead-take-the-last-room.md)
 - [Filters on an older Iceberg tag went wrong once a field was required or retyped](an-older-iceberg-tag-is-filtered-by-the-newest-schema.md)
 - [Flattened events kept deleted rows](flattened-debezium-events-keep-deleted-rows.md)
 - [Garbled chunks replaced a good page](garbled-chunks-replace-a-good-page.md)
@@ -914,6 +955,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [One lost log entry stopped `repair` and all backups](a-lost-log-entry-stops-repair-and-backups.md)
 - [One poison record held all uploads during a sound batch's calls](one-poison-record-holds-all-uploads-for-a-sound-batchs-calls.md)
 - [One poison record held all uploads during a sound batch's maps](one-poison-record-holds-all-uploads-for-a-sound-batchs-maps.md)
+- [One refused call deposed a leader](one-refused-call-deposes-a-leader.md)
 - [One run under a fast clock let a table shrink unheld](one-run-under-a-fast-clock-lets-a-table-shrink-unheld.md)
 - [One run under a slow clock let a table shrink unheld](one-run-under-a-slow-clock-lets-a-table-shrink-unheld.md)
 - [One silent call of a costly map stopped all versions](one-silent-call-of-a-costly-map-stops-all-versions.md)
@@ -948,6 +990,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Part of an export, sent as a snapshot, deleted 87% of the input unconfirmed](snapshot-of-part-of-an-export-deletes-unconfirmed.md)
 - [Partition folders that start with `_` gave an empty batch](underscore-partition-folders-give-an-empty-batch.md)
 - [Passing read errors ended a deployment](passing-read-errors-end-a-deployment.md)
+- [Pending batches filled the disk that their run needed](pending-batches-filled-the-disk-that-their-run-needed.md)
 - [PostgreSQL kept old floats](postgres-keeps-old-floats-under-extra-float-digits-0.md)
 - [PostgreSQL lost rows whose keys it cannot tell apart](postgres-loses-rows-whose-keys-it-cannot-tell-apart.md)
 - [Published totals skipped their record's constructor](published-totals-skip-their-records-constructor.md)
@@ -960,6 +1003,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Python's `submit` takes a table's dead files](pythons-submit-takes-a-tables-dead-files.md)
 - [Python's named follower loses its first step](pythons-named-follower-loses-its-first-step.md)
 - [Quoted keys that are no strings stopped a compacted topic](quoted-keys-that-are-no-strings-stopped-a-compacted-topic.md)
+- [Reads of an old version took all turns](reads-of-an-old-version-took-all-turns.md)
+- [Refusals filled the heap](refusals-filled-the-heap.md)
 - [Regular keys in a map made a table unreadable](map-keys-make-a-table-unreadable.md)
 - [Replacing workers by the runbook lost the store](replacing-workers-by-the-runbook-loses-the-store.md)
 - [Requests and file names were taken for something else](requests-and-names-are-taken-for-something-else.md)
@@ -980,6 +1025,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Servers with an underscore in their name never reached each other](servers-with-an-underscore-in-their-name-never-reach-each-other.md)
 - [Slices of a reused buffer had a sound record quarantined](slices-of-a-reused-buffer-quarantine-a-sound-record.md)
 - [Slices of one array had a sound record quarantined](slices-of-one-array-quarantine-a-sound-record.md)
+- [Slices overrated the pairs' disks](slices-overrate-the-pairs-disks.md)
 - [Slow noise is refused, though nothing was removed](slow-noise-is-refused-though-nothing-was-removed.md)
 - [Slow readers of pages exhausted the heap](slow-readers-of-pages-exhaust-the-heap.md)
 - [Slow uploads filled a lone server's heap](slow-uploads-fill-a-lone-servers-heap.md)
@@ -1033,6 +1079,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The launcher served a rehearsed store without a new connector](the-launcher-serves-a-rehearsed-store-without-a-new-connector.md)
 - [The launcher's takeover left connectors behind](the-launchers-takeover-leaves-connectors-behind.md)
 - [The leader obeyed an old copy of a call between servers](the-leader-obeys-an-old-copy-of-a-call-between-servers.md)
+- [The lists to refetch outgrew their folder, and their time](lists-to-refetch-outgrew-their-folder.md)
 - [The live job deleted the answers that a build had paid for](the-live-job-deletes-the-answers-that-a-build-has-paid-for.md)
 - [The log of a quiet key took the square of the kept versions](the-log-of-a-quiet-key-took-the-square-of-the-kept-versions.md)
 - [The loss of the batch log's newest entry dropped its batch unnoticed](a-lost-newest-log-entry-drops-a-batch-unnoticed.md)
@@ -1059,6 +1106,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Thirteen branches in a row stopped all runs](thirteen-branches-in-a-row-stop-all-runs.md)
 - [Three unrelated kills quarantine a sound record](three-unrelated-kills-quarantine-a-sound-record.md)
 - [Tied files that agree stopped a source](tied-files-that-agree-stopped-a-source.md)
+- [Tied files with equal order values were taken by name](tied-files-with-equal-order-values-were-taken-by-name.md)
 - [Tiny header fields without a token exhausted the heap](tiny-headers-without-a-token-exhaust-the-heap.md)
 - [Too long a job was accepted, and never ran](too-long-a-job-is-accepted-and-never-runs.md)
 - [Totals became a record beside a waiting deployment](totals-become-a-record-beside-a-waiting-deployment.md)
@@ -1094,6 +1142,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Without schemas, Debezium fills a `String` with Base64](without-schemas-debezium-fills-a-string-with-base64.md)
 - [Zones that were added to a running cluster protected nothing](zones-that-are-added-later-protect-nothing.md)
 - [`--keep-answers` failed where only the servers had the key](keep-answers-fails-where-only-the-servers-have-the-key.md)
+- [`CASE` did not guard a subquery of many rows inside a subquery](case-did-not-guard-a-many-row-subquery.md)
 - [`CASE` did not guard a subquery](case-did-not-guard-a-subquery.md)
 - [`JobCheck` trusted a row's own `equals`](job-check-trusts-a-rows-own-equals.md)
 - [`LIKE` and `CONCAT` differed from PostgreSQL](like-and-concat-differed-from-postgres.md)
@@ -1109,6 +1158,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [`clean` could fail on a disk without inodes](clean-can-fail-on-a-disk-without-inodes.md)
 - [`clean` could not free a full HDFS](clean-cannot-free-a-full-hdfs.md)
 - [`clean` failed on a full disk in another language](clean-fails-on-a-full-disk-in-another-language.md)
+- [`cluster status` missed three problems](cluster-status-misses-three-problems.md)
 - [`get` could not find the key "null"](get-cannot-find-the-key-null.md)
 - [`init` failed for a job whose `define` kept a port](init-fails-for-a-job-whose-define-keeps-a-port.md)
 - [`linkgraph` had two links under one key](linkgraph-has-two-links-under-one-key.md)
@@ -1118,7 +1168,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [`node` restarted the servers that a restore had stopped](node-restarts-the-servers-that-a-restore-has-stopped.md)
 - [`noindex` after the offset of a time zone was ignored](noindex-after-a-zones-offset-is-ignored.md)
 - [`noindex` beside a rule with a value was ignored](noindex-beside-a-rule-with-a-value-is-ignored.md)
+- [`repair --give-up` reopened a log's slot](give-up-reopens-a-logs-slot.md)
 - [`repair` and `restore` passed over lost files that the backup has](repair-passes-over-lost-files-that-the-backup-has.md)
+- [`repair` called a sound store lost for its reserve](repair-calls-a-sound-store-lost-for-its-reserve.md)
 - [`repair` gave up a quarantined record without listing it](repair-gives-up-a-quarantined-record-without-listing-it.md)
 - [`repair` installed a file that a backup had caught half written](repair-installs-a-file-that-a-backup-caught-half-written.md)
 - [`rowsAtLeast` is older than a known version](rows-at-least-is-older-than-a-known-version.md)
