@@ -14,7 +14,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: if the live job and a build share a map with `concurrency(1)`, ticks wait for the build's whole task.
 - Read: a task that runs alone after a caught lack of memory waits only 10 s for the job's stray threads.
 - Read: this release's `cancel` first asks for a route that a server of 0.4.0 lacks.
-- Seen: after a loss of power, clean-up kept old versions for six minutes. A dead process's lease would explain it.
 
 ## From the trials of 0.4.0 and of its fixes
 
@@ -25,7 +24,6 @@ Suspected losses and wrong answers come first.
 ## Limits of the newer parts
 
 - Seen: `batches` does not name a source's files, so finding the version to roll back to takes guessing.
-- Not tried: many large uploads at once in an ingest process of 512 MB, since each now reserves 7 MiB.
 - Read: beside a deployment's build, a run gets a quarter of the cores, and so takes over four times as long.
 - For each upload with revisits, the leader [scans a hash of every pending line](revisit-owners.md#what-stays-on-the-leader), and one process reads all keys of a snapshot that needs a check. `backup` runs on one machine.
 - A stalled upload gets 503 if its keys change and its markers' basis expires. Sending a page again does not repair its damaged kept body.
@@ -85,6 +83,8 @@ YARN and a real Spark installation under faults; an upgrade on YARN; a rolling u
 ## Tried, and held
 
 - By reading only: a probe of a scratch disk needs no deadline. One that hangs withholds its worker's heartbeat or report, as one that fails does, and `DiskWatchdog` ends each process that runs tasks.
+- 150 uploads of 11 MB at once in an ingest process of 512 MB, and four kinds of crowd at once on a server of 128 MB ([pushing the limits](pushing-the-limits.md)).
+- By reading only: clean-up kept old versions for six minutes after a loss of power. A backup, a `verify` or a build holds a lease of ten minutes, which outlives its process. That delays no version.
 - A source's reload can switch an input between times and numbers, with `--confirm reset-order` (`KafkaSourceIT.aReloadCanTakeAnOrderedInputFromNumbersToTimes`). Tables fill no ordered input, and other sources make no snapshot, so there `submit` does it.
 - `source add` accepts a missing folder, which its writer may make later, or which only the servers see. Each read then fails with "There is no folder", which `status` shows.
 - A Parquet file by DuckDB can get another content hash than its JSON Lines because it has other rows: DuckDB 1.5.5's dictionary merges -0.0 with 0.0, and DuckDB itself read back none of 500. Without the dictionary, the hashes are equal.

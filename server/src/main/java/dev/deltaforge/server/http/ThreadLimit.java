@@ -21,12 +21,20 @@ public final class ThreadLimit {
   private static final int FOR_EACH_CORE = 6;
   private static final int LEAST = 96;
 
+  /** Twice what a request takes, with its thread's buffers and its connection. */
+  private static final int HEAP_FOR_EACH = 64 << 10;
+
   private ThreadLimit() {}
 
-  /** Returns how many threads requests may take. */
+  /** Returns how many threads requests may take, within that limit and the heap. */
   public static int forRequests() {
-    int reserved = FOR_OTHER_WORK + FOR_EACH_CORE * Runtime.getRuntime().availableProcessors();
-    return Math.max(LEAST, under(Path.of("/")) - reserved);
+    Runtime own = Runtime.getRuntime();
+    return forRequests(under(Path.of("/")), own.availableProcessors(), own.maxMemory());
+  }
+
+  static int forRequests(int allowed, int cores, long heap) {
+    int left = allowed - FOR_OTHER_WORK - FOR_EACH_CORE * cores;
+    return (int) Math.max(LEAST, Math.min(left, heap / HEAP_FOR_EACH));
   }
 
   static int under(Path root) {

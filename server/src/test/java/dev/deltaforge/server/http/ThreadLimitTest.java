@@ -29,6 +29,12 @@ class ThreadLimitTest {
     assertThat(ThreadLimit.under(root)).isEqualTo(1024);
   }
 
+  @Test
+  void aSmallHeapAllowsFewerRequests() {
+    assertThat(ThreadLimit.forRequests(Integer.MAX_VALUE, 2, 128 << 20)).isEqualTo(2048);
+    assertThat(ThreadLimit.forRequests(300, 2, 128 << 20)).isEqualTo(160);
+  }
+
   private void write(String path, String text) throws IOException {
     Files.createDirectories(root.resolve(path).getParent());
     Files.writeString(root.resolve(path), text + "\n");

@@ -17,6 +17,7 @@ import dev.deltaforge.zset.io.Descriptors;
 import dev.deltaforge.zset.io.FileIO;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,12 +31,16 @@ public final class TableReader implements AutoCloseable {
   private static final int CACHED_VERSIONS = 8;
   private static final int HEAP_SHARE = 16;
 
+  /** The segments that the cached old versions subtract take about 256 bytes each. */
+  private static final long MOST_DELTAS = Runtime.getRuntime().maxMemory() / 8 / 256;
+
   /** More would hold up the other requests of the thread that reads them. */
   private static final int MOST_ROWS_IN_MEMORY = 128;
 
   /** For so many versions after its rows were last read, a table is fetched ahead. */
   private static final int VERSIONS_IN_USE = 100;
 
+  private final long mostDeltas;
   private final Store store;
   private final SharedFiles files;
   private final SegmentFetcher fetcher;
@@ -61,10 +66,11 @@ public final class TableReader implements AutoCloseable {
 
   /** Reads the store's segments through {@code files}, such as a cache. */
   public TableReader(Store store, FileIO files) {
-    this(store, files, Descriptors.share(4, MOST_OPEN_FILES));
+    this(store, files, Descriptors.share(4, MOST_OPEN_FILES), MOST_DELTAS);
   }
 
-  TableReader(Store store, FileIO files, long maxOpenFiles) {
+  TableReader(Store store, FileIO files, long maxOpenFiles, long mostDeltas) {
+    this.mostDeltas = mostDeltas;
     this.store = store;
     this.files = new SharedFiles(files, maxOpenFiles);
     roomBytes = files.cacheBytes() * 3 / 4;
@@ -262,6 +268,16 @@ public final class TableReader implements AutoCloseable {
   }
 
   private VersionTables at(Version version) {
+    VersionTables known = versions.getIfPresent(version.number());
+    if (known != null) {
+      return known;
+    }
+    // One old version may hold a segment for each later one, so to count versions is not enough.
+    while (versions.asMap().values().stream().mapToLong(VersionTables::deltas).sum() > mostDeltas) {
+      versions.asMap().values().stream()
+          .max(Comparator.comparingLong(VersionTables::deltas))
+          .ifPresent(largest -> versions.invalidate(largest.version.number()));
+    }
     return versions.get(
         version.number(),
         number -> {
@@ -304,6 +320,10 @@ public final class TableReader implements AutoCloseable {
                   version.report()));
       tables.candidate = other;
       return tables;
+    }
+
+    long deltas() {
+      return indexed.values().stream().mapToLong(it -> it.segments().subtracted().size()).sum();
     }
 
     boolean isPublished() {

@@ -32,6 +32,8 @@ import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -98,6 +100,32 @@ class ManyVersionsTest {
 
       assertThat(log.entries()).extracting(RowLog.Entry::version).containsExactly(1L);
       assertThat(calls).hasValueLessThan(40L * VERSIONS);
+    }
+  }
+
+  @Test
+  void theCachedListsOfOldVersionsSegmentsHaveABudget(@TempDir Path folder) {
+    try (Publisher compacting = new Publisher(folder, 1, 1)) {
+      Map<Visit, Long> all = new HashMap<>();
+      for (int version = 1; version <= 200; version++) {
+        all.put(new Visit("site", version, ""), 1L);
+        compacting.add(Visit.class, 2, Map.of(new Visit("site", version, ""), 1L));
+      }
+      compacting.compactAndAdd(all, Map.of(new Visit("last", 0, ""), 1L));
+      compacting.store.clean(RetentionOptions.of(new Retention(2, Duration.ofDays(1))));
+
+      try (Store store = counted(compacting);
+          TableReader tables = new TableReader(store, compacting.store.storage(), 100, 150)) {
+        for (long version : List.of(1, 2, 1)) {
+          calls.set(0);
+          var query =
+              new TableReader.RowQuery(
+                  TABLE, List.of("site"), OptionalLong.of(version), Optional.empty(), 1);
+
+          assertThat(tables.rows(query).rows()).isOne();
+          assertThat(calls).as("reads of the log for version %d", version).hasValueGreaterThan(50);
+        }
+      }
     }
   }
 
@@ -203,11 +231,15 @@ class ManyVersionsTest {
   }
 
   private Store counted() {
+    return counted(publisher);
+  }
+
+  private Store counted(Publisher of) {
     return Store.open(
         Intercepted.storage(
             (proxy, method, arguments) -> {
               calls.incrementAndGet();
-              return method.invoke(publisher.store.storage(), arguments);
+              return method.invoke(of.store.storage(), arguments);
             }));
   }
 }

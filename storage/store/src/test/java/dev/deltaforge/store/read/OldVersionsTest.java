@@ -49,7 +49,7 @@ class OldVersionsTest {
   void open(@TempDir Path folder) {
     publisher = new Publisher(folder, 6, 2);
     files = new WatchedFiles(publisher.store.storage());
-    tables = new TableReader(publisher.store, files, 1);
+    tables = new TableReader(publisher.store, files, 1, Long.MAX_VALUE);
   }
 
   @AfterEach

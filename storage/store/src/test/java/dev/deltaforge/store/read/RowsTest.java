@@ -65,7 +65,7 @@ class RowsTest {
   void open(@TempDir Path folder) {
     publisher = new Publisher(folder, 7, 3);
     files = new WatchedFiles(publisher.store.storage());
-    tables = new TableReader(publisher.store, files, MOST_OPEN);
+    tables = new TableReader(publisher.store, files, MOST_OPEN, Long.MAX_VALUE);
   }
 
   @AfterEach

@@ -38,7 +38,7 @@ class TableChangesTest {
   void open(@TempDir Path folder) {
     publisher = new Publisher(folder, 2_000, 40);
     files = new WatchedFiles(publisher.store.storage());
-    tables = new TableReader(publisher.store, files, MOST_OPEN);
+    tables = new TableReader(publisher.store, files, MOST_OPEN, Long.MAX_VALUE);
   }
 
   @AfterEach

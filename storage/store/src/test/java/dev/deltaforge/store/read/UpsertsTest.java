@@ -44,7 +44,7 @@ class UpsertsTest {
   @BeforeEach
   void open(@TempDir Path folder) {
     publisher = new Publisher(folder, 2_000, 40);
-    tables = new TableReader(publisher.store, publisher.store.storage(), 64);
+    tables = new TableReader(publisher.store, publisher.store.storage(), 64, Long.MAX_VALUE);
   }
 
   @AfterEach
