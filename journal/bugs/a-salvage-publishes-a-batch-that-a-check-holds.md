@@ -8,6 +8,7 @@
 
 **Fix.** If the job has checks, a run comes between the two, so the pending batches are judged as in the old store.
 
-That is not possible if a source took any of them. Each version records the position that the salvage gave the source, so a rollback to that version would lose those batches. A step then asks the operator to decide on them.
+At first that was left out if a source took any of them. Each version recorded the position that the salvage gave the source, so a rollback to the first would have lost those batches.
+Now a salvaged position has two points: `earlier` for the records, and `point` from the source's first repeated batch on. So no salvage is a special case.
 
-**Test.** `SalvageStepsTest.aBatchThatACheckHoldsIsNotPublishedUnasked`.
+**Test.** `aSourcesBatchThatIsDiscardedWithItCanBeReplayed`, `oneThatIsApprovedWithItIsNotTakenAgain` and `SalvageStepsTest.aBatchThatACheckHoldsIsNotPublishedUnasked`.

@@ -10,13 +10,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage of a store whose sources and deployments have moved on since its backup. */
 class SalvageStepsTest extends SourceCase {
@@ -263,36 +263,46 @@ class SalvageStepsTest extends SourceCase {
     assertThat(published(restored)).isEqualTo("a=1 b=1");
   }
 
-  @Test
-  void aBatchThatACheckHoldsIsNotPublishedUnasked() throws IOException {
-    salvageAHeldBatch(false);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBatchThatACheckHoldsIsNotPublishedUnasked(boolean hasSource) throws IOException {
+    salvageAHeldBatch(hasSource);
 
     run("run", restored).failed(1, "would shrink");
   }
 
   @Test
-  void besideASourcesBatchTheOperatorIsAsked() throws IOException {
-    assertThat(salvageAHeldBatch(true)).anyMatch(it -> it.contains("The job's checks"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the checks compare it with the backup's table",
-      withExceptions = AssertionError.class)
-  void andItIsHeldAllTheSame() throws IOException {
+  void aSourcesBatchThatIsDiscardedWithItCanBeReplayed() throws IOException {
     salvageAHeldBatch(true);
+    long version = json("status", restored).get("version").asLong();
 
-    run("run", restored).failed(1, "would shrink");
+    json("rollback", restored, "--to", version, "--confirm");
+
+    assertThat(synced(restored, "--replay", OVERWRITE)).isEqualTo("a=2 b=1 c=1 d=1 e=5");
   }
 
-  /** Takes all steps but the last run, and returns the tasks. */
-  private List<String> salvageAHeldBatch(boolean hasSource) throws IOException {
+  @Test
+  void oneThatIsApprovedWithItIsNotTakenAgain() throws IOException {
+    salvageAHeldBatch(true);
+    run("run", restored).failed(1, "would shrink");
+    json("approve", restored, "--hold", json("status", restored).at("/holds/0/id").asText());
+    json("submit", restored, file("a=3"));
+    undoAWrongFile();
+    write("wrong.jsonl", "f=1");
+
+    assertThat(synced(restored, "--replay", "--corrected=wrong.jsonl", OVERWRITE))
+        .isEqualTo("a=3 b=1 e=5 f=1");
+  }
+
+  /** Takes all steps but the last run. */
+  private void salvageAHeldBatch(boolean hasSource) throws IOException {
     Path checked = folder.resolve("checked.jar");
     Jars.checkedSizes(checked, Shop.PLAIN);
     json("deploy", store, "--jar", checked);
     take("1.jsonl", "a=1 b=1");
     json("backup", store, backup);
-    publish(store, "c=1 d=1");
+    take("1a.jsonl", "e=1");
+    publish(store, "c=1 d=1 e=5");
     json("submit", store, file("a=1"));
     loseUploads();
     if (hasSource) {
@@ -304,31 +314,119 @@ class SalvageStepsTest extends SourceCase {
     JsonNode steps = salvageSteps();
 
     ((ArrayNode) steps).remove(steps.size() - 1);
-    return follow(steps, task -> {});
+    follow(steps, task -> {});
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the batch log cannot be read past a lost entry",
-      withExceptions = AssertionError.class)
-  void aSalvageGetsPastALostEntryOfTheBatchLog() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSalvageGetsPastALostEntryOfTheBatchLog(boolean isDeleted) throws IOException {
     take("1.jsonl", "a=1");
     json("backup", store, backup);
     publish(store, "b=1");
-    Path entry = store.resolve("logs/batches/0/" + lastEntry());
+    Path entry = lastEntry();
+    json("submit", store, file("c=1"));
+    Files.write(entry, new byte[0]);
+    if (isDeleted) {
+      Files.delete(entry);
+    }
+
+    run("restore", backup, restored, "--catch-up-from", store).failed(1, "--salvage");
+    assertThat(follow(salvageSteps(), task -> {})).isEmpty();
+
+    assertThat(synced(restored)).isEqualTo("a=1 b=1 c=1");
+  }
+
+  @Test
+  void aPendingBatchInItIsAskedForInItsPlace() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    json("submit", store, file("b=1 c=1"));
+    long number = json("submit", store, file("b=2 c=2")).get("input_version").asLong();
+    Path entry = lastEntry();
+    json("submit", store, file("c=3"));
+    Files.delete(entry);
+
+    Path again = file("b=2 c=2");
+    List<String> tasks = follow(salvageSteps(), task -> json("submit", restored, again));
+
+    assertThat(tasks).singleElement().asString().contains("batch " + number);
+    assertThat(synced(restored)).isEqualTo("a=1 b=2 c=3");
+  }
+
+  @Test
+  void aSourceCanReplayItsBatchInALostEntry() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    arrive("2.jsonl", "b=1");
+    sync(store).succeeded();
+    Path entry = lastEntry();
     json("submit", store, file("c=1"));
     Files.delete(entry);
 
-    run("restore", backup, restored, "--catch-up-from", store, "--salvage", folder.resolve("out"))
-        .succeeded();
+    assertThat(follow(salvageSteps(), task -> {})).anyMatch(it -> it.contains("--replay"));
+
+    assertThat(synced(restored, "--replay", OVERWRITE)).isEqualTo("a=1 b=1 c=1");
   }
 
-  private int lastEntry() throws IOException {
+  @Test
+  void aLostEntryAfterTheArchivedOnesCostsOnlyItsBatch() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    for (int i = 0; i < 35; i++) {
+      json("submit", store, file("b=" + i));
+    }
+    json("run", store);
+    json("clean", store, "--keep", 1, "--keep-for", 0);
+    json("submit", store, file("c=1"));
+    assertThat(store.resolve("logs/batches/0")).doesNotExist();
+    Files.write(store.resolve("logs/batches/32/32"), new byte[0]);
+
+    assertThat(follow(salvageSteps(), task -> {})).isEmpty();
+
+    assertThat(folder.resolve("out/resend.json")).content().contains("\"unnamed\":1,");
+    assertThat(synced(restored)).isEqualTo("a=1 b=34 c=1");
+  }
+
+  @Test
+  void aStoreWithoutItsLastEntryIsSalvagedButNotSealed() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    publish(store, "b=1");
+    json("submit", store, file("c=1"));
+    json("submit", store, file("d=1"));
+    Files.write(lastEntry(), new byte[0]);
+    Path out = folder.resolve("out");
+
+    run("restore", backup, restored, "--catch-up-from", store, "--take-over", "--salvage", out)
+        .failed(1, "Cannot seal", "--no-catch-up");
+    JsonNode report = json("restore", backup, restored, "--catch-up-from", store, "--salvage", out);
+    json("restore", backup, restored, "--no-catch-up");
+
+    assertThat(follow(report.at("/resend/steps"), task -> {})).hasSize(1);
+    assertThat(synced(restored)).isEqualTo("a=1 b=1 c=1");
+  }
+
+  @Test
+  void theRecordsOutlastEveryEntry() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    take("2.jsonl", "a=2");
+    publish(store, "a=3 b=1");
+    Folders.damage(store.resolve("logs/batches"));
+    Path out = folder.resolve("out");
+
+    JsonNode report = json("restore", backup, restored, "--catch-up-from", store, "--salvage", out);
+    json("restore", backup, restored, "--no-catch-up");
+    follow(report.at("/resend/steps"), task -> {});
+
+    assertThat(published(restored)).isEqualTo("a=3 b=1");
+    sync(restored).failed(2, "a salvage", "--replay");
+  }
+
+  private Path lastEntry() throws IOException {
     return Folders.files(store.resolve("logs/batches/0")).stream()
-        .map(it -> it.getFileName().toString())
-        .filter(it -> !it.startsWith("."))
-        .mapToInt(Integer::parseInt)
-        .max()
+        .filter(it -> !it.getFileName().toString().startsWith("."))
+        .max(Comparator.comparing(it -> Integer.parseInt(it.getFileName().toString())))
         .orElseThrow();
   }
 

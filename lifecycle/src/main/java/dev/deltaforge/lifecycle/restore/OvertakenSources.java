@@ -50,11 +50,7 @@ record OvertakenSources(
 
   /** Returns whether a source, and no producer, must bring this batch again. */
   boolean isLeftToASource(Salvage.Lacking batch) {
-    return batch.files().isEmpty() && isOfASource(batch);
-  }
-
-  boolean isOfASource(Salvage.Lacking batch) {
-    return all().keySet().stream().anyMatch(it -> isOf(it, batch));
+    return batch.files().isEmpty() && all().keySet().stream().anyMatch(it -> isOf(it, batch));
   }
 
   /** Returns those of the batches that no source has taken. */
@@ -112,8 +108,9 @@ record OvertakenSources(
                 .filter(it -> retakesAll || it.getValue().files().isEmpty())
                 .map(Map.Entry::getKey)
                 .findFirst();
+    SourcePoint earlier = retakesAll ? null : ofRecords(name);
     if (first.isEmpty() && !hasUnnamed) {
-      copy.ifPresent(it -> move(name, it));
+      copy.ifPresent(it -> move(name, it, earlier));
       return;
     }
     List<Salvage.Lacking> since = List.copyOf(batches.tailMap(first.orElse(0L)).values());
@@ -129,7 +126,7 @@ record OvertakenSources(
       end(name, base, steps);
       return;
     }
-    move(name, base.pausedAt(retakesAll ? reflected(name) : before(name, since.get(0))));
+    move(name, base.pausedAt(retakesAll ? reflected(name) : before(name, since.get(0))), earlier);
     if (isRemoved(name)) {
       steps.task(
           "The source '%s' has been removed, but some of what it took is lost. To get that, add it again, run `source sync --replay --confirm overwrite`, which may also take what is newer, and remove it."
@@ -188,11 +185,21 @@ record OvertakenSources(
   }
 
   private SourcePoint before(String name, Salvage.Lacking batch) {
-    return Optional.ofNullable(logged.get(batch.id()))
-        .map(Batch::source)
-        .map(SourceMove::from)
-        .map(SourcePosition::point)
-        .orElseGet(() -> reflected(name));
+    return startOf(batch).map(SourcePosition::point).orElseGet(() -> reflected(name));
+  }
+
+  /** Returns how much of a source the records reflect, or null if no step sends more of it. */
+  private SourcePoint ofRecords(String name) {
+    return batches.tailMap(covered, false).values().stream()
+        .filter(it -> isOf(name, it))
+        .findFirst()
+        .filter(it -> !it.files().isEmpty())
+        .map(it -> startOf(it).map(SourcePosition::recorded).orElseGet(() -> reflected(name)))
+        .orElse(null);
+  }
+
+  private Optional<SourcePosition> startOf(Salvage.Lacking batch) {
+    return Optional.ofNullable(logged.get(batch.id())).map(Batch::source).map(SourceMove::from);
   }
 
   private boolean getsLines(String name, SourcePosition at) {
@@ -201,16 +208,18 @@ record OvertakenSources(
   }
 
   private void end(String name, SourcePosition at, ResendSteps steps) {
-    move(name, at.lostFor("a salvage has given its input later rows"));
+    move(name, at.lostFor("a salvage has given its input later rows"), null);
     steps.task(
         "The source '%s' no longer knows which rows '%s' has. Resume it with `source sync --reload`."
             .formatted(name, at.input()));
   }
 
-  private void move(String name, SourcePosition to) {
+  private void move(String name, SourcePosition to, SourcePoint earlier) {
     SourcePosition from = restored.sources().of(name).orElse(null);
     var salvaged =
-        to.lost() == null ? new SourcePosition.Salvaged(restored.accepted(), to.recorded()) : null;
+        to.lost() == null
+            ? new SourcePosition.Salvaged(restored.accepted(), to.recorded(), earlier)
+            : null;
     if (!restored.sources().note(new SourceMove(name, from, to.with(salvaged), List.of(), null))) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,

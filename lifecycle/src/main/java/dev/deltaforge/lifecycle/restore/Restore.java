@@ -149,6 +149,9 @@ public record Restore(Store backup, String location) {
                 .formatted(location));
     if (!ifRestored(it -> mayReplaceLogs(it, old)).orElse(true)) {
       return used;
+    } else if (old.history().hasLostEntries()) {
+      return Optional.of(
+          "The old store has lost entries of its batch log. `repair --from` fetches those that the backup has.");
     } else if (old.partitions() != backup.partitions()) {
       return Optional.of(
           "The backup has other partitions, so nothing can be added to it. Pause the producers, and make it again.");

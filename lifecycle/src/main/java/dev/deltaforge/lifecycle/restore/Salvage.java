@@ -36,7 +36,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +63,7 @@ public record Salvage(Store old, Store restored, Path folder) {
    * What to do again on the restored store.
    *
    * @param changes of job and connectors, which come first
-   * @param unnamed how many batches before {@code batches} have lost even their ids
+   * @param unnamed how many batches besides {@code batches} have lost even their ids
    * @param records of the old store's newest readable version, if the restored one is behind that
    * @param steps all of the above as commands and tasks, in order. No other run may come between
    *     them
@@ -132,8 +131,7 @@ public record Salvage(Store old, Store restored, Path folder) {
     Map<String, SourcePosition> positions =
         Damage.unlessDamaged(old.sources()::all).orElse(Map.of());
     Map<String, Batch> logged = new HashMap<>();
-    Damage.unlessDamaged(old.history()::logged)
-        .ifPresent(all -> all.forEach(it -> logged.put(it.id(), it)));
+    old.history().logged().forEach(it -> logged.put(it.id(), it));
     long unnamed = 0;
     List<Receipt> receipts =
         Damage.unlessDamaged(() -> Divergence.lacking(old, restored)).orElse(null);
@@ -173,6 +171,8 @@ public record Salvage(Store old, Store restored, Path folder) {
         covered = last.getKey() - 1;
       }
     }
+    hasUnnamed |=
+        toSend.tailMap(covered, false).values().stream().anyMatch(Receipt::holdsOnlyPlace);
     var sources =
         new OvertakenSources(
             old, restored, positions, records, batches, covered, hasUnnamed, logged);
@@ -181,15 +181,21 @@ public record Salvage(Store old, Store restored, Path folder) {
         sources.ofProducers(
             receipts.stream()
                 .filter(it -> it.number() <= lastCovered || !toSend.containsKey(it.number()))
-                .filter(it -> !it.content().equals(SourceMove.ALONE))
+                .filter(it -> !it.content().equals(SourceMove.ALONE) && !it.holdsOnlyPlace())
                 .toList()),
         steps);
-    if (!records.isEmpty()) {
-      publishForChecks(batches.tailMap(covered, false).values(), sources, steps);
+    if (!records.isEmpty() && batches.higherKey(covered) != null && hasChecks()) {
+      // So they judge the later batches by the old store's tables, and not by the backup's.
+      steps.run(false);
     }
     for (var numbered : batches.tailMap(covered, false).entrySet()) {
       Lacking batch = numbered.getValue();
-      if (sources.isLeftToASource(batch)) {
+      if (toSend.get(numbered.getKey()).holdsOnlyPlace()) {
+        steps.task(
+            "Repeat batch %d of the old store, whose id is lost. Its receipt had that input version."
+                .formatted(numbered.getKey()));
+        continue;
+      } else if (sources.isLeftToASource(batch)) {
         continue;
       }
       Batch own = logged.get(batch.id);
@@ -201,6 +207,8 @@ public record Salvage(Store old, Store restored, Path folder) {
     }
     sources.settle(steps);
     steps.run(records.isEmpty() && needsVersionWithoutBatches());
+    batches.keySet().removeIf(it -> toSend.get(it).holdsOnlyPlace());
+    unnamed += receipts.stream().filter(Receipt::holdsOnlyPlace).count();
     var report = new Report(changes, unnamed, List.copyOf(batches.values()), records, steps.all());
     try (Storage storage = Storage.at(folder.toString())) {
       storage.putIfAbsent(REPORT, Json.WIRE.write(report));
@@ -226,26 +234,10 @@ public record Salvage(Store old, Store restored, Path folder) {
     steps.endOfRecords(input.get(), folder.resolve(NO_LINES), id);
   }
 
-  /**
-   * Has the job's checks judge the later batches by the old store's tables, and not by the
-   * backup's. But every version records where the salvage has put a source, so none may lack that
-   * source's batches.
-   */
-  private void publishForChecks(
-      Collection<Lacking> later, OvertakenSources sources, ResendSteps steps) {
-    boolean hasChecks =
-        Stream.of(old, restored)
-            .flatMap(it -> Damage.unlessDamaged(() -> Jobs.current(it).graph().checks()).stream())
-            .anyMatch(it -> !it.isEmpty());
-    if (!hasChecks || later.isEmpty()) {
-      return;
-    } else if (later.stream().noneMatch(sources::isOfASource)) {
-      steps.run(false);
-      return;
-    }
-    steps.task(
-        "The job's checks have not passed the batches from '%s' on, and will compare them only with the backup's tables. Decide whether you approve them, since the last step may publish them."
-            .formatted(later.iterator().next().id()));
+  private boolean hasChecks() {
+    return Stream.of(old, restored)
+        .flatMap(it -> Damage.unlessDamaged(() -> Jobs.current(it).graph().checks()).stream())
+        .anyMatch(it -> !it.isEmpty());
   }
 
   /** Returns whether readers have seen a later version of the very input that the backup has. */
@@ -289,7 +281,7 @@ public record Salvage(Store old, Store restored, Path folder) {
 
   private Optional<String> idOf(long number) {
     return Damage.unlessDamaged(() -> old.receiptsAfter(Math.max(0, number - 1)).findFirst())
-        .flatMap(found -> found.filter(it -> it.number() == number))
+        .flatMap(found -> found.filter(it -> it.number() == number && !it.holdsOnlyPlace()))
         .map(Receipt::id);
   }
 

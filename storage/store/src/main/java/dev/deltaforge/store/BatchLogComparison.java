@@ -1,9 +1,11 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Batch;
@@ -47,6 +49,9 @@ public final class BatchLogComparison {
       for (Receipt receipt : receipts(after, upTo).descendingMap().values()) {
         if (receipt.equals(theirs.get(receipt.number()))) {
           return List.copyOf(own);
+        } else if (receipt.holdsOnlyPlace() && theirs.containsKey(receipt.number())) {
+          throw new DamagedFileException(
+              Folders.LOGS, "the entry of batch %d is lost".formatted(receipt.number()));
         }
         own.addFirst(receipt);
       }
@@ -68,9 +73,18 @@ public final class BatchLogComparison {
     return logs.batches().entries().firstEntry().getValue().acceptedBefore();
   }
 
-  /** Returns the batches whose entries clean-up has left, oldest first. */
+  /** For a store that is being replaced. See {@link BatchLog#readPastLostEntries}. */
+  public void readPastLostEntries() {
+    logs.batches().readPastLostEntries(() -> store.head().inputVersion());
+  }
+
+  public boolean hasLostEntries() {
+    return !logs.batches().lostSlots().isEmpty();
+  }
+
+  /** Returns the batches whose entries clean-up has left, if they are readable, oldest first. */
   public List<Batch> logged() {
-    return logs.batches().stillLogged(0, store.accepted());
+    return logs.batches().stillReadable();
   }
 
   public static Batch.Kind kindOf(Receipt receipt) {

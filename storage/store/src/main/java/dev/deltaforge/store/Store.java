@@ -768,7 +768,11 @@ public final class Store implements AutoCloseable {
   /** Returns this store as an {@link OverlayStorage} shows it. Close this store, not the view. */
   public Store withFilesFrom(Store backup, Collection<String> needed, Predicate<String> hidden) {
     Storage overlay = new OverlayStorage(storage, backup.storage, needed, hidden);
-    return new Store(overlay, StoreLogs.open(overlay), clock);
+    Store view = new Store(overlay, StoreLogs.open(overlay), clock);
+    if (logs.batches().readsPastLostEntries()) {
+      view.history().readPastLostEntries();
+    }
+    return view;
   }
 
   Backup backupTo(Storage target, Consumer<Store> check, Optional<Repartitioning> change) {

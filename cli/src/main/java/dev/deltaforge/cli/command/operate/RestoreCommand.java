@@ -158,6 +158,9 @@ public final class RestoreCommand extends Subcommand {
   private Store openOld() {
     try {
       Store old = Store.open(Storage.at(oldLocation));
+      if (salvage != null) {
+        old.history().readPastLostEntries();
+      }
       old.accepted();
       old.deployment();
       return old;
@@ -167,7 +170,8 @@ public final class RestoreCommand extends Subcommand {
           e.code(),
           """
           Cannot read the logs of %s, so nothing was restored. %s
-          If those logs are lost, nothing knows what followed the backup: restore with --no-catch-up."""
+          --salvage DIR reads past lost entries of the batch log. \
+          If more is lost, nothing knows what followed the backup: restore with --no-catch-up."""
               .formatted(oldLocation, reason),
           e);
     }

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /**
  * The summary of an entry of the batch log. Its body holds the batches themselves.
@@ -85,6 +86,17 @@ public record BatchEntry(
     return new BatchEntry(
         accepted, List.of(), uploads, offers, snapshots, Set.of(), List.of(), bases, 0, Map.of(), 0,
         0, positions, sources, newSeal);
+  }
+
+  /** Returns an entry to stand for a lost one after this, with the batches of a range. */
+  BatchEntry nextWithLostBatches(long after, long upTo) {
+    List<Receipt> lost =
+        LongStream.rangeClosed(after + 1, upTo)
+            .mapToObj(number -> new Receipt("?" + number, number, "", Receipt.LOST, ""))
+            .toList();
+    return new BatchEntry(
+        upTo, lost, 0, 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), 0, 0, positions, Map.of(),
+        seal);
   }
 
   /** As {@link #next}, but it sets the seal. */
@@ -215,6 +227,13 @@ public record BatchEntry(
    *     submission of the same id
    */
   public record Receipt(String id, long number, String input, String content, String upload) {
+    private static final String LOST = "lost-entry";
+
+    /** Returns whether it only holds the place of a batch whose entry is lost. */
+    public boolean holdsOnlyPlace() {
+      return content.equals(LOST);
+    }
+
     /** Returns a receipt for each input of the batch, as if that input's lines had come alone. */
     public List<Receipt> byInput() {
       return JointContent.byInput(input, content).entrySet().stream()

@@ -1,5 +1,7 @@
 package dev.deltaforge.store.metadata;
 
+import dev.deltaforge.errors.Damage;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FilesGoneException;
@@ -24,11 +26,13 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -62,8 +66,31 @@ public final class BatchLog implements AutoCloseable {
     return gate;
   }
 
+  /**
+   * From now on a lost entry reads as one whose receipts {@linkplain Receipt#holdsOnlyPlace hold
+   * only places}. Only for a store that is being replaced, which may then be sealed and no more.
+   *
+   * @param published gives the newest version's input version
+   */
+  public void readPastLostEntries(LongSupplier published) {
+    tail.readPastLostEntries(published);
+  }
+
+  public boolean readsPastLostEntries() {
+    return tail.readsPastLostEntries();
+  }
+
+  /** Returns the slots of the entries that it has read past. */
+  public NavigableSet<Long> lostSlots() {
+    return tail.lostUpTo(log.head());
+  }
+
   /** Commits a change to the seal, anew after each lost race. */
   public void seal(Function<Optional<Seal>, Seal> change) {
+    if (lostSlots().contains(log.knownHead())) {
+      throw new DamagedFileException(
+          Folders.LOGS, "the last entry of the batch log is lost, and may have been a seal");
+    }
     committer.seal(change);
   }
 
@@ -276,6 +303,21 @@ public final class BatchLog implements AutoCloseable {
   /** As {@link #between}, but leaves out the batches whose entries have been cleaned up. */
   public List<Batch> stillLogged(long after, long upTo) {
     return stillLogged(after, upTo, slot -> Optional.empty());
+  }
+
+  /** Returns the batches of all entries that are neither cleaned up nor damaged. */
+  public List<Batch> stillReadable() {
+    Function<Long, Optional<byte[]>> bodyOf =
+        slot -> Damage.unlessDamaged(() -> log.read(slot, EntryFile::body)).flatMap(it -> it);
+    List<Long> slots =
+        entries().entrySet().stream()
+            .filter(it -> !it.getValue().receipts().isEmpty())
+            .map(Map.Entry::getKey)
+            .toList();
+    return storage.each(slots, bodyOf).stream()
+        .flatMap(Optional::stream)
+        .flatMap(body -> BatchEntry.decodeBody(body).stream())
+        .toList();
   }
 
   private List<Batch> stillLogged(long after, long upTo, LongFunction<Optional<byte[]>> knownBody) {

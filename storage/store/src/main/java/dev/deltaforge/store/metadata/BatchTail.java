@@ -1,5 +1,6 @@
 package dev.deltaforge.store.metadata;
 
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
@@ -8,13 +9,17 @@ import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.zset.BlockCache;
+import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -48,6 +53,11 @@ final class BatchTail implements AutoCloseable {
   private ArchivedIds archived = ArchivedIds.NONE;
   private volatile ArchiveReader archive;
 
+  /** Null unless lost entries are read past. It gives a count of batches that the log has had. */
+  private volatile LongSupplier published;
+
+  private final NavigableSet<Long> lostSlots = new TreeSet<>();
+
   /** Sums over entries. */
   record Totals(long furtherParts, long bytes) {}
 
@@ -56,6 +66,20 @@ final class BatchTail implements AutoCloseable {
     this.log = log;
     this.retentionState = retentionState;
     archive = new ArchiveReader(archived, storage, cache);
+  }
+
+  /** See {@link BatchLog#readPastLostEntries}. */
+  void readPastLostEntries(LongSupplier publishedBatches) {
+    published = publishedBatches;
+  }
+
+  boolean readsPastLostEntries() {
+    return published != null;
+  }
+
+  synchronized NavigableSet<Long> lostUpTo(long head) {
+    advanceTo(head);
+    return new TreeSet<>(lostSlots.tailSet(archived.slot()));
   }
 
   /** Reads on to a confirmed slot, or beyond, and returns the last entry by its slot. */
@@ -69,6 +93,9 @@ final class BatchTail implements AutoCloseable {
           add(nextSlot(), entry.get());
         } else if (followArchive()) {
           break;
+        } else if (readsPastLostEntries()) {
+          lostSlots.add(nextSlot());
+          add(nextSlot(), inPlaceOfLost(nextSlot(), head));
         } else {
           throw new DamagedFileException(
               Folders.LOGS, "entry " + nextSlot() + " of the batch log is gone");
@@ -85,8 +112,33 @@ final class BatchTail implements AutoCloseable {
             .takeWhile(slot -> log.firstSpared(slot) <= first)
             .boxed()
             .toList();
-    return storage.each(
-        slots, slot -> log.read(slot, file -> SavedJson.read(file.summary(), BatchEntry.class)));
+    return storage.each(slots, this::read);
+  }
+
+  private Optional<BatchEntry> read(long slot) {
+    Supplier<Optional<BatchEntry>> read =
+        () -> log.read(slot, file -> SavedJson.read(file.summary(), BatchEntry.class));
+    return readsPastLostEntries() ? Damage.unlessDamaged(read).flatMap(it -> it) : read.get();
+  }
+
+  /**
+   * The next readable entry says how many batches are lost. If there is none, one counts as
+   * pending.
+   */
+  private BatchEntry inPlaceOfLost(long slot, long head) {
+    BatchEntry last = entries.isEmpty() ? BatchEntry.FIRST : entries.lastEntry().getValue();
+    long before =
+        entries.isEmpty()
+            ? archived.segments().stream().mapToLong(Segment::entries).sum()
+            : last.accepted();
+    long upTo =
+        LongStream.rangeClosed(slot + 1, head)
+            .mapToObj(this::read)
+            .flatMap(Optional::stream)
+            .findFirst()
+            .map(BatchEntry::acceptedBefore)
+            .orElseGet(() -> Math.max(before, published.getAsLong()) + (slot < head ? 0 : 1));
+    return last.nextWithLostBatches(before, upTo);
   }
 
   /** Returns the slot before which this process knows the entries to be archived. */

@@ -66,8 +66,12 @@ public record SourcePoint(
     for (Batch batch : batches) {
       for (var it : positions.entrySet()) {
         SourcePosition.Salvaged salvaged = it.getValue().salvaged();
-        if (salvaged != null && salvaged.after() == before) {
+        if (salvaged == null || before < salvaged.after()) {
+          continue;
+        } else if (batch.id().startsWith(SourceMove.idPrefixOf(it.getKey()))) {
           points.put(it.getKey(), salvaged.point());
+        } else if (before == salvaged.after()) {
+          points.put(it.getKey(), Objects.requireNonNullElse(salvaged.earlier(), salvaged.point()));
         }
       }
       before++;

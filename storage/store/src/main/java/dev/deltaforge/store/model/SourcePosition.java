@@ -33,8 +33,11 @@ public record SourcePosition(
    * A point that no batch of the source led to, and which the versions must still record.
    *
    * @param after the input version after which the salvage's steps bring the input to that point
+   * @param earlier null, or the point that holds until a step has sent a batch of the source again
    */
-  public record Salvaged(long after, SourcePoint point) implements Serializable {}
+  public record Salvaged(
+      long after, SourcePoint point, @JsonInclude(JsonInclude.Include.NON_NULL) SourcePoint earlier)
+      implements Serializable {}
 
   public SourcePosition(
       String batch,
