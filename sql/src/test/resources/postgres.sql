@@ -87,3 +87,6 @@ SELECT id, CASE WHEN qty > 1000 THEN (SELECT MAX(staff % (1 - 1)) FROM shops) EN
 SELECT id, CASE WHEN qty > 1000 THEN (SELECT MAX(SUBSTRING(city, 1, -1)) FROM shops) END FROM orders
 SELECT id FROM orders WHERE CASE WHEN cents > 0 THEN qty > 5 ELSE id IS NOT NULL END
 SELECT id, CASE WHEN id > 3 THEN NOT id > 5 ELSE NOT (FALSE AND TRUE) END FROM orders
+SELECT id, FLOOR(0.29 * 1e2), 1e-1 + 2e-1 = 3e-1, qty / 1e1, (cents * 1e2)::TEXT, (-1.50e1)::TEXT, (5.)::TEXT FROM orders
+SELECT id, (SELECT MAX(o.qty) FILTER (WHERE s.staff > 1) FROM shops s) FROM orders o
+SELECT id, (SELECT SUM(n) FROM (SELECT o.qty AS n FROM shops) s) FROM orders o

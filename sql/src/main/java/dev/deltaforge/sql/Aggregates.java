@@ -27,10 +27,7 @@ final class Aggregates {
     }
     Expr value =
         call.getArgList().isEmpty() ? Expr.TRUE : input.values().get(call.getArgList().get(0));
-    if (!value.columns().isEmpty()
-        && Collections.disjoint(value.columns(), input.plan().columns())) {
-      throw Refusal.ofFunction(function, " of only an outer query's columns");
-    } else if (call.hasFilter()) {
+    if (call.hasFilter()) {
       value = Exprs.when(input.values().get(call.filterArg), value, Exprs.nullOf(value.type()));
     }
     boolean distinct = call.isDistinct();

@@ -1,5 +1,6 @@
 package dev.deltaforge.sql;
 
+import com.google.common.collect.Sets;
 import dev.deltaforge.sql.Names.Clash;
 import dev.deltaforge.sql.Names.Column;
 import dev.deltaforge.sql.Names.Value;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -129,6 +131,7 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
     SqlParserPos at = written.getParserPosition();
     Set<String> outerTables = outer == null ? Set.of() : Set.copyOf(taken);
     Names names = names(written.getFrom() == null ? null : from(written.getFrom(), outer), outer);
+    Set<String> ownTables = Sets.difference(taken, outerTables).immutableCopy();
     List<Column> items = new ArrayList<>();
     var list = new SqlNodeList(at);
     List<Output> columns = new ArrayList<>();
@@ -155,13 +158,14 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
             : select.getGroup().stream().map(it -> selected(it, list)).toList();
     Clash ungrouped =
         (name, column, alias) ->
-            column instanceof SqlIdentifier && groups.stream().noneMatch(it -> has(it, column));
+            column instanceof SqlIdentifier
+                && groups.stream().noneMatch(group -> has(group, it -> same(it, column)));
     select.setHaving(names.with(items, ungrouped).node(written.getHaving()));
     select.setQualify(names.with(items, Clash.REFUSED).node(written.getQualify()));
     if (written.hasOrderBy()) {
       select.setOrderBy(each(written.getOrderList(), it -> key(it, later, List.of())));
     }
-    OuterColumns.hideIn(select, outerTables, groups);
+    OuterColumns.hideIn(select, outerTables, ownTables, groups);
     SqlNodeList order = select.getOrderList();
     if (order != null && written.isDistinct() && order.stream().allMatch(Binder::isOrdinal)) {
       // Calcite does not always find a selected value again among the distinct ones.
@@ -203,12 +207,12 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
     return 0 < number && number <= items.size() ? items.get(number - 1) : key;
   }
 
-  private static boolean has(SqlNode whole, SqlNode part) {
+  static boolean has(SqlNode whole, Predicate<SqlNode> part) {
     List<SqlNode> operands =
         whole instanceof SqlCall call
             ? call.getOperandList()
             : whole instanceof SqlNodeList list ? list : List.of();
-    return whole != null && (same(whole, part) || operands.stream().anyMatch(it -> has(it, part)));
+    return whole != null && (part.test(whole) || operands.stream().anyMatch(it -> has(it, part)));
   }
 
   private static boolean isOrdinal(SqlNode key) {

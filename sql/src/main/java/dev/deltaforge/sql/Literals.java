@@ -31,12 +31,10 @@ final class Literals {
     boolean hasText = words.peek(1).startsWith("'");
     if (word.startsWith("'")) {
       return SqlLiteral.createCharString(words.text(), at);
-    } else if (word.matches(NUMBER)) {
-      // Calcite would take 5. for an integer.
-      String digits = words.take(".*", "a number");
-      return SqlLiteral.createExactNumeric(digits.endsWith(".") ? digits + "0" : digits, at);
-    } else if (word.matches("(" + NUMBER + ")E[-+]?\\d{1,3}")) {
-      return SqlLiteral.createApproxNumeric(words.take(".*", "a number"), at);
+    } else if (word.matches("\\d+")) {
+      return SqlLiteral.createExactNumeric(words.take(".*", "a number"), at);
+    } else if (word.matches("(" + NUMBER + ")(E[-+]?\\d{1,3})?")) {
+      return decimal(new BigDecimal(words.take(".*", "a number")), at);
     } else if (words.accept("NULL")) {
       return SqlLiteral.createNull(at);
     } else if (words.accept("TRUE") || words.accept("FALSE")) {
@@ -51,6 +49,16 @@ final class Literals {
               at, operand.get(), interval("1" + words.take("(?i)(" + UNITS + ")S?", "a unit"), at));
     }
     return null;
+  }
+
+  /** Calcite would take 1e2 for a double, and 5. for an integer. */
+  private static SqlNode decimal(BigDecimal number, SqlParserPos at) {
+    String digits = number.toPlainString();
+    SqlNode literal = SqlLiteral.createExactNumeric(digits, at);
+    var whole = new SqlBasicTypeNameSpec(SqlTypeName.DECIMAL, digits.length(), 0, at);
+    return number.scale() > 0
+        ? literal
+        : SqlStdOperatorTable.CAST.createCall(at, literal, new SqlDataTypeSpec(whole, at));
   }
 
   /** A column may have that name too. */

@@ -54,6 +54,9 @@ class RefusalsTest {
           SELECT k FROM t~EXCEPT ALL SELECT k FROM s => 5: EXCEPT ALL is not supported
           SELECT b FROM t,~LATERAL (SELECT b FROM s WHERE s.k = t.k) x => 5: LATERAL is not supported
           SELECT (SELECT~SUM(t.a) FROM s) FROM t => 5: SUM of only an outer query's columns
+          SELECT (SELECT~COUNT(*) FILTER (WHERE t.a > 1)) FROM t => 5: COUNT of only an outer query's columns
+          SELECT (SELECT~MAX((SELECT MIN(b) FROM s WHERE s.k = t.k))) FROM t => 5: MAX of only an outer query's columns
+          SELECT (SELECT 1 QUALIFY RANK() OVER (ORDER BY~SUM(t.a)) = 1) FROM t => 5: SUM of only an outer query's columns
           SELECT~STDDEV(a) FROM t => 5: STDDEV is not supported
           SELECT id, ok~ISNULL FROM u => 5: ISNULL is not supported
           SELECT id, ok~NOTNULL FROM u => 5: NOTNULL is not supported
