@@ -229,7 +229,7 @@ public final class KeyOrder {
     }
     PartLayout.Kind kind = PartLayout.kindOf(row, keyEnd, end);
     if (kind == PartLayout.Kind.TOUCH) {
-      if (!matches(line)) {
+      if (!matches(line, recordAsSeenBy(ofLine))) {
         return Outcome.UNMATCHED;
       }
       stamp = (line.hasValue() ? line : stamp).withValidators(stamp.validators());
@@ -324,6 +324,11 @@ public final class KeyOrder {
     return boundToRecord(stamp);
   }
 
+  /** As {@link #validators}, for a comparison with a touch that has this stored stamp. */
+  public long[] validatorsFor(Stamp touch) {
+    return boundTo(recordAsSeenBy(StandIn.in(touch)), stamp);
+  }
+
   /** Returns the validator that the key's record has in any case: half a fingerprint, as sent. */
   public long ownValidator() {
     return record;
@@ -354,9 +359,14 @@ public final class KeyOrder {
     return record == other.record;
   }
 
-  private boolean matches(Stamp touch) {
-    for (long named : boundToRecord(touch)) {
-      if (hasRecord && (named ^ live) == record) {
+  /** The fields of a job that waited count once the live job has other fields than it had then. */
+  private long recordAsSeenBy(StandIn touch) {
+    return touch.liveFields() == standIn.liveFields() ? live : record;
+  }
+
+  private boolean matches(Stamp touch, long seen) {
+    for (long named : boundTo(seen, touch)) {
+      if (hasRecord && (named ^ seen) == record) {
         return true;
       }
       for (long validator : stamp.validators()) {
@@ -369,9 +379,13 @@ public final class KeyOrder {
   }
 
   private long[] boundToRecord(Stamp line) {
+    return boundTo(live, line);
+  }
+
+  private static long[] boundTo(long fingerprint, Stamp line) {
     long[] bound = new long[line.validators().length];
     for (int i = 0; i < bound.length; i++) {
-      bound[i] = line.validators()[i] ^ live;
+      bound[i] = line.validators()[i] ^ fingerprint;
     }
     return bound;
   }

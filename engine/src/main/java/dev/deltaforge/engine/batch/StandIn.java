@@ -10,29 +10,40 @@ import java.util.stream.LongStream;
  * format.
  *
  * @param live the line that was sent, in the fields of the job that was live then
+ * @param liveFields a hash of those fields, or 0 if it has no others
  * @param fields the {@link FieldHashes} of a line that was noise, or none
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never compared.
-public record StandIn(long kept, long sent, long live, long... fields) {
-  static final StandIn NONE = new StandIn(0, 0, 0);
+public record StandIn(long kept, long sent, long live, int liveFields, long... fields) {
+  static final StandIn NONE = new StandIn(0, 0, 0, 0);
 
   /** Is followed by the first two components. */
   private static final long SHORT = 0x5374616E64496E00L;
 
-  /** Is followed by the first three, the number of fields, and those. */
+  /** Is followed by the first three, a long of the fourth and the number of fields, and those. */
   private static final long LONG = SHORT + 1;
 
   private static final int SHORT_LENGTH = 3;
   private static final int FIRST_FIELD = 5;
 
+  /** That of a touch says only which fields the live job had as it came. */
+  public static StandIn ofTouch(int liveFields) {
+    return new StandIn(0, 0, 0, liveFields);
+  }
+
+  /** Returns a stored stamp as its line gave it. */
+  public static Stamp removedFrom(Stamp stored) {
+    return in(stored).removeFrom(stored);
+  }
+
   static StandIn in(Stamp stored) {
     long[] all = stored.validators();
     if (all.length >= FIRST_FIELD && all[0] == LONG) {
       long[] fields = Arrays.copyOfRange(all, FIRST_FIELD, FIRST_FIELD + (int) all[4]);
-      return new StandIn(all[1], all[2], all[3], fields);
+      return new StandIn(all[1], all[2], all[3], (int) (all[4] >> Integer.SIZE), fields);
     }
     return all.length >= SHORT_LENGTH && all[0] == SHORT
-        ? new StandIn(all[1], all[2], all[2])
+        ? new StandIn(all[1], all[2], all[2], 0)
         : NONE;
   }
 
@@ -45,11 +56,12 @@ public record StandIn(long kept, long sent, long live, long... fields) {
     if (length() == 0) {
       return stamp;
     }
+    long counts = (long) liveFields << Integer.SIZE | fields.length;
     LongStream own =
         length() == SHORT_LENGTH
             ? LongStream.of(SHORT, kept, sent)
             : LongStream.concat(
-                LongStream.of(LONG, kept, sent, live, fields.length), LongStream.of(fields));
+                LongStream.of(LONG, kept, sent, live, counts), LongStream.of(fields));
     return stamp.withValidators(
         LongStream.concat(own, LongStream.of(stamp.validators())).toArray());
   }
@@ -63,7 +75,7 @@ public record StandIn(long kept, long sent, long live, long... fields) {
   }
 
   private int length() {
-    if (live != sent || fields.length > 0) {
+    if (live != sent || liveFields != 0 || fields.length > 0) {
       return FIRST_FIELD + fields.length;
     }
     return isNoise() ? SHORT_LENGTH : 0;

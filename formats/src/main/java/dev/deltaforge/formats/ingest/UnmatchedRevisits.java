@@ -10,6 +10,7 @@ import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.KeyOrder.Outcome;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
+import dev.deltaforge.engine.batch.StandIn;
 import dev.deltaforge.engine.operator.KeyText;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.formats.convert.FetchStamps;
@@ -163,8 +164,8 @@ final class UnmatchedRevisits {
     if (outcome == Outcome.UNMATCHED) {
       evidence =
           FetchStamps.compare(
-              stamp.validators(),
-              validatorsOf(routed, page.order, captures),
+              StandIn.removedFrom(stamp).validators(),
+              validatorsOf(routed, page, captures),
               page.order.hasRecord());
       // A run does not read the captures, so it must be told the record itself.
       stamp = stamp.withValidators(page.order.ownValidator());
@@ -182,9 +183,10 @@ final class UnmatchedRevisits {
   }
 
   /** A page that was kept by format 5 has its payloads' digests among the captures. */
-  private static long[] validatorsOf(byte[] routed, KeyOrder order, ZSetCursor captures) {
+  private static long[] validatorsOf(byte[] routed, Page page, ZSetCursor captures) {
+    KeyOrder order = page.order;
     if (order.validators().length > 0) {
-      return order.validators();
+      return order.validatorsFor(page.openStamp);
     }
     LongStream.Builder digests = LongStream.builder();
     for (Cursor row = captures.select(routed, routed.length); row.next(); ) {

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A deployment leaves no trace. Two stores have one live job, and get the same lines, web archives,
@@ -157,6 +159,41 @@ class RandomDeploymentsTest {
   @Test
   void aDeploymentLeavesNoTraceInTheListToRefetch() throws IOException {
     aDeploymentLeavesNoTrace(195);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWaitingJobsFieldCountsForRevisitsOnceThatIsLive(boolean goesLive) throws IOException {
+    try (Site site = Site.in(folder.resolve("site"))) {
+      Store store = site.process.store;
+      Map<String, String> job =
+          new HashMap<>(Map.of("type", "Plain", "order", "none", "banned", "none", "length", "0"));
+      job.putAll(Map.of("fate", "lives", "page", "Fetch"));
+      Jobs.deploy(store, "Mine", List.of(jar), job);
+      send(site, "crawl.warc", NoisyStore.fetch("response", "two", "page", 0));
+      site.process.publish(Mode.AUTO);
+      job.put("page", "Spoken");
+      Jobs.deploy(store, "Mine", List.of(jar), job);
+      send(site, "crawl.warc", NoisyStore.fetch("response", "one", "page", 1));
+      send(site, "pages.jsonl", "{'url':'http://one/','status':200,'html':'page','lang':'de'}");
+      if (goesLive) {
+        site.batches.build(() -> {});
+      } else {
+        site.process.deployments.cancel(Long.MAX_VALUE);
+      }
+
+      Submitted revisit = send(site, "crawl.warc", NoisyStore.fetch("revisit", "one", "page", 2));
+
+      assertThat(revisit.refetch().urls()).hasSize(goesLive ? 1 : 0);
+    }
+  }
+
+  private static Submitted send(Site site, String name, String text) {
+    return site.batches.ingest.submit(
+        Submission.fresh().withInput("pages").withKind(Submission.Kind.CHANGES_SKIPPING_REVISITS),
+        name,
+        StreamCompression.UNSTATED,
+        new ByteArrayInputStream(text.replace('\'', '"').getBytes(UTF_8)));
   }
 
   @ParameterizedTest(name = "-Dseed={0}")
