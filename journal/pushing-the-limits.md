@@ -36,7 +36,7 @@ So nothing in the bucket held the new processes up. That does not explain the st
 
 ## Backups
 
-With 50 ms added to each request, a backup to a bucket had 32 puts under way at once.
+With 50 ms added to each request, a backup to a bucket had 32 puts under way at once. With 6 s added to each put of an upload, a backup of 3,769 pending batches took 15 minutes, beside runs and `clean --keep 1`. So its halt outlasted the lease of ten minutes. It put each upload once, and the copy published them all.
 
 ## The cost of a small version
 
