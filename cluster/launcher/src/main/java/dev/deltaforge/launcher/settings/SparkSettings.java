@@ -20,6 +20,10 @@ public final class SparkSettings {
   public static final String CLASS_ARCHIVE = "executor.jsa";
 
   private static final int EXECUTOR_GIB_A_CORE = 2;
+
+  /** Of 4 GiB, the resident worker takes 1.4, the other daemons 0.4, and an executor's JVM 0.4. */
+  private static final String EXECUTOR_OF_A_LONE_CORE = "1536m";
+
   private static final int EXECUTOR_PORTS = 4;
   private static final int MOST_MACHINES_OF_A_TRIAL = 5;
 
@@ -101,7 +105,11 @@ public final class SparkSettings {
         .set(
             "spark.blockManager.port",
             haveFixedPorts(description) ? "${env:" + EXECUTOR_PORT + "}" : "0")
-        .set("spark.executor.memory", EXECUTOR_GIB_A_CORE * cores + "g")
+        .set(
+            "spark.executor.memory",
+            description.workerCores() == 1
+                ? EXECUTOR_OF_A_LONE_CORE
+                : EXECUTOR_GIB_A_CORE * cores + "g")
         .set("spark.executor.extraJavaOptions", executorOptions.strip())
         .described(cluster, "spark")
         .writeProperties(conf.resolve(FILE));

@@ -55,6 +55,15 @@ class GeneratedSettingsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1,1536m", "2,4g"})
+  void anExecutorLeavesItsMachineRoomForTheResidentWorker(int workerCores, String heap)
+      throws IOException {
+    SparkSettings.writeForOperator(cluster("worker_cores = " + workerCores), folder, "c1");
+
+    assertThat(read(SparkSettings.FILE)).containsEntry("spark.executor.memory", heap);
+  }
+
+  @ParameterizedTest
   @CsvSource({"20,32m,0,32,false", "1000,128m,230000,138,true"})
   void hdfsIsSizedFromTheDescription(
       int workers, String block, int safeModeMillis, int handlers, boolean hasMoreReplicas)
