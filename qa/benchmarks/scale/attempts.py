@@ -59,8 +59,12 @@ class Stage:
         self.began: float = line["began_ms"] / 1000
         self.ended: float = line["ended_ms"] / 1000
         # Spark reports an attempt that it has killed late, with the next stage.
-        self.attempts = [attempt for attempt in map(Attempt.of, line["attempts"]) if attempt.start >= 0]
-        self.winners = sorted((it for it in self.attempts if it.parts), key=lambda it: it.end)
+        attempts = [attempt for attempt in map(Attempt.of, line["attempts"]) if attempt.start >= 0]
+        self.winners = sorted((it for it in attempts if it.parts), key=lambda it: it.end)
+        # The tasks of a shuffle's first hop have no times, and all end before the stage's own begin.
+        hop_end = min((it.start for it in self.winners), default=0) if self.runner == "spark" else -1
+        self.attempts = [it for it in attempts if it.parts or it.end > hop_end]
+        self.hop_s = sum(it.end - it.start for it in attempts if not it.parts and it.end <= hop_end)
 
     @cached_property
     def last_by_host(self) -> list[Attempt]:
@@ -73,7 +77,7 @@ class Stage:
     def shares(self) -> dict[str, float]:
         """Returns what its machines' task threads did until 90% of them had finished, as shares of that time."""
         moment = max(0.001, self.finished(0.9))
-        spent: dict[str, float] = defaultdict(float)
+        spent: dict[str, float] = defaultdict(float, inbox=self.hop_s)
         for attempt in self.attempts:
             for part, seconds in attempt.until(moment).items():
                 spent[part] += seconds
