@@ -10,7 +10,7 @@ There is no cliff in the wait: each larger tick stayed on the resident workers, 
 
 The build was 0.4.0 (`5413ee671`) with one commit on top, "Log where each attempt's time goes, and give a task ten tries". It ran once, on the cluster of [the scale page](../docs/reference/scale.md): 200 million pages, 490 workers of 1 core, 400 of them in pairs, the hot key, 1% of all attempts failing, and 2,000 reads a second.
 Each load began 10 s after the one before was published. The store ended with exactly the 24,502 batches that were sent, and `verify` recomputed all 8.5 billion rows. The cluster was held for 47 minutes.
-[The scripts' page](../qa/benchmarks/scale/README.md) has the commands, and [the full tables](../qa/benchmarks/scale/500-machines.md) have every phase of every load.
+[The scripts' page](../qa/benchmarks/scale/README.md) has the commands, and [the full tables](../qa/benchmarks/scale/500-machines-0.4.0.md) have every phase of every load.
 
 Times are seconds. For uploads they are the p99 from the first byte until the version is seen, and for the build and the 25% the run alone.
 
