@@ -7,7 +7,7 @@ The first eight rows are from [the second run on 500 machines](where-the-time-go
 | a warm tick in 5.5 s | **missed:** 8.4 (6.9 to 11.0). 0.4.0 took 6.8 and 9.8 | the tails. Up to the 90%, its phases add up to 4.0 s. The run waits 1.4 s more for the last upload, and its eight stages 2.3 s for their last machines |
 | its core-seconds, no more than 453 to 591 | **missed:** 530 to 713, with a median of 590. The first run had 581 to 735 | not traced. Tasks take only 138, and compilers still 46 to 126 |
 | ticks of 2, 8 and 48 times the size, in proportion | met, and the goal too: at most 1.3, 3.9 and 13 times the wait, and 1.7, 4.6 and 20 times the cost | |
-| 25% of the pages, within 1.2 of the cheaper mode | met: the incremental run took 182 s, and a full run's stages 290. Its tasks took 14,800 core-seconds against 35,300 | |
+| 25% of the pages, within 1.2 of the cheaper mode | met: the incremental run took 182 s, and a full run's stages 290, beside a `verify`. Its tasks took 14,800 core-seconds against 35,300 | |
 | the build: its table, and toward twice its limit | the table is there. The goal is **missed:** 347 s is five times the limit, and 0.4.0 took 277 and 373 | tasks use twice their floor, and the machines 2.6 times the tasks. Tails add 84 s |
 | the first tick, 3 times a warm one | **missed:** 3.9 | 19.6 of its 32.6 s are tails, on cold code and caches. Its last upload took 9 s |
 | reads: their table, and a p99 of 20 ms | the table is there. The goal is **missed:** 23 ms, against 9.5 in the first run and 12 to 90 before | not traced. Two of the servers lost up to 46% of their time to their hosts |

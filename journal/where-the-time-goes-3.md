@@ -3,7 +3,7 @@
 **The question.** [The first table](where-the-time-goes.md) found every load at 5 to 16 times its limit. What do the same loads take on as many machines now, and what do the machines wait for? And do the answers stay right when a worker, the leader and a zone are lost during the heaviest tick?
 [Forty workers](where-the-time-goes-2.md) showed neither the grid, nor a queue at the NameNode, nor uneven shards, so only the full size can tell. A rehearsal on 60 workers comes first, as the smallest cluster that has a grid.
 
-**The answers were right, and every load took 5 to 11 times its limit. A warm tick took 8.4 s, which misses the must of 5.5.** Nine tenths of the machines now end a tick's phases in half the time. But the tails have grown, and are nearly half of a tick: it waits for one slow sender, and then for a slow machine in each of eight stages.
+**The answers were right, and once warm, every load took 5 to 11 times its limit. A warm tick took 8.4 s, which misses the must of 5.5.** Nine tenths of the machines now end a tick's phases in half the time. But the tails have grown, and are nearly half of a tick: it waits for one slow sender, and then for a slow machine in each of eight stages.
 **`verify` did not end before the machines had to go back.** A full run gave the same digests instead, so the rows were checked and the files were not.
 
 ## The run
@@ -39,7 +39,7 @@ The reads' p99 was 26 ms during the tick of 48 times the size, and 21 ms during 
 
 | of the time that they wanted to run, the hosts took | now | first run |
 | --- | --- | --- |
-| from the workers, in warm ticks | 14% | 4% |
+| from the workers, in warm ticks | 14% | 4.5% |
 | from the workers, in the build | 13% | 9% |
 | from the active NameNode's machine, in warm ticks | 8 to 39% | 26 to 59% |
 | from the leader's; from the other two servers' | 1 to 3%; 5 to 46% | |
@@ -63,7 +63,7 @@ The workers also differed more than their steal shows. To generate the build's f
 
 | a warm tick | 50% | 90% | last | compute | send | disk | stolen | idle | tasks wait for | why the last tenth was last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| uploads | 1.20 | 1.63 | 3.04 | 12 | 21 | 0 | 5 | 60 | | one sender was last in 8 of 10 ticks |
+| uploads | 1.20 | 1.63 | 3.04 | 12 | 21 | 0 | 5 | 60 | | one sender was last in 7 of 10 ticks |
 | the leader prepares | | | 0.23 | | | | | | | |
 | scan | 0.10 | 0.17 | 0.42 | 12 | 16 | 0 | 4 | 67 | reads 33, messages 10 | reads |
 | detect changes | 0.08 | 0.12 | 0.33 | 15 | 14 | 0 | 4 | 67 | messages 30, the core 7 | shared cores |
@@ -90,9 +90,9 @@ Of the very last tasks of the warm ticks' 80 stages, 19 were hedges, 17 waited f
 
 - **A tick no longer queues for its files.** The map's tasks waited 53% of their time for one, and now nothing. Up to the 90%, the uploads took 1.6 s instead of 3.4, and the eight stages 1.7 s instead of 3.3.
 - **A tick without tails would take 4 s.** The uploads' tail adds 1.4 s, and the stages' 2.3. The leader [holds a run back](../server/src/main/java/dev/deltaforge/server/schedule/BatchDebouncer.java) while any upload is under way, so two uploads of 980 set the p99 of all: in the slowest warm tick, 99% were acknowledged after 2.4 s, and the last after 5.5.
-  To start without the last 1% would have gained 0.8 s in the median tick and 3 s in that one, and would cost a second run for each. That was not built.
+  To start without the last 1% would have gained 0.9 s in the median tick and 3 s in that one, and would cost a second run for each. That was not built.
 - **Spark no longer starts for nothing,** and the 25% stayed on the pairs, with 57% of the core-seconds. But there each machine has one task, so its tails rose from 50 s to 80. The slowest machine ends a long stage at two to three times the median, hedged or not. [Smaller tasks](long-tails.md#what-stands-in-the-way) would cure that.
-- **The build's shards are even,** and none of the map's last tenth had more work, against 33 of 49. Its pages travel packed, as 168 GB instead of 389, and its collectors take half as long. Its tasks still use 41,700 core-seconds against a floor of 21,500, and the workers' machines 108,000. The map's tail is now slow machines' last tasks, of up to 127 s against a median of 24.
+- **The build's shards are even,** and none of the map's last tenth had more work, against 33 of 49. Its pages travel packed, as 168 GB instead of 389, and its collectors take half as long. Its tasks still use 41,700 core-seconds against a floor of 21,500, and the workers' machines 108,000. But slow machines' maps ran for up to 127 s, against a median of 24.
 - **The first tick is mostly tails.** Its first reducers were 90% done after 0.8 s. One owner did not finish, and its partner's hedge spent 8.5 s in its queue and waiting for its core.
 
 ## The faults
@@ -107,7 +107,7 @@ They struck a second tick of 48 times the size, which left the giant deleted and
 | 62 | | The run began again on 324 workers, and stayed on them. It took 201 s instead of 57, and published while the zone was still away |
 
 The tick was seen after 308 s by the typical sender, and after 318 s by those that were cut off, against 100 and 112 s without faults.
-Its map took 93 s instead of 22. HDFS began to copy the zone's blocks just then, so DataNodes, tunnels and kernels had nearly four times the tasks' CPU time. Further attempts took another 27% of the task threads' time, on cores that were all full.
+Its map took 93 s instead of 22. HDFS began to copy the zone's blocks just then, so DataNodes, tunnels and kernels had nearly four times the tasks' CPU time. Further attempts took another 27% of the task threads' time, on cores that were nearly full.
 
 We had no time for faults in warm ticks at this size.
 
@@ -116,7 +116,7 @@ We had no time for faults in warm ticks at this size.
 `verify` began 45 s after the zone had returned. After five minutes it was still mapping, and could not have ended in the time that was left. So we asked for a full run beside it, which recomputes every table from the kept input.
 That took 380 s, and **all four tables had the same rows and digests as the last incremental version,** 8.5 billion rows in all. Unlike `verify`, it does not read the tables' files against their digests.
 
-To save time we had frozen the Spark workers of the 11 slowest machines, and during the check we removed two servers and three readers. Neither touches the figures above.
+To save time we had frozen the Spark workers of the 11 slowest machines, and during the check we removed two servers and three readers. That bears only on the check's own time.
 
 ## What broke
 
@@ -124,11 +124,11 @@ Nothing was lost or wrong. Each of these was seen once:
 
 - **Nine of 478 executors were killed, with exit code 137,** in that full run. We suspect the kernel's lack of memory, but did not save its log. Large runs now stay on the pairs, and an ingest process keeps what it has once used: 0.6 GB after the build, and 1.4 GB after the 25%. An executor takes up to 2.0 GB of the machine's 4 GiB, and the other daemons 0.4. Twice both copies of a block were lost, and a stage waited for its maps again.
 - **`verify` has one wave of long tasks,** on three quarters of the cores that it finds at its start. Its 250 maps took 175 s each, nine tenths had ended after 236 s, and the last after 546, beside the full run and after a killed executor. We gave it up after 11.5 minutes, in its second stage of five.
-- **105 of the zone's 163 Spark workers were not back after 45 s,** which is why `verify` had 250 tasks and not 334. All were within two minutes, and the ingest processes within 17 s. Those that we looked at had logged nothing, so their old connections were probably waiting to retransmit.
+- **105 of the zone's 163 Spark workers were not back after 45 s,** which is why `verify` had 250 tasks and not 334. All were back after 125 s, and the ingest processes after 17. Those that we looked at had logged nothing, so their old connections were probably waiting to retransmit.
 - **The full run spent 90 s on erasing removed data,** and then reported that `verify`'s pin had prevented that. As that began, the leader closed its links to 33 sound workers.
 
 ## The rehearsal
 
 `8cca03a01` ran on 60 workers with 2.4 million pages, and `verify` agreed. Against ticks of 3.2 and 3.4 s, one with a killed worker took 2.6 s, with a killed leader 4.4, and with a frozen one 7.2.
-The three faults together made a large tick take 164 s. A new leader lost its links to 15 sound workers, for [a cause that is still unknown](leads.md#operating), so Spark took the run. Two stages before its end, it began again as a full run. And calls to the silent NameNode failed over one by one.
+The three faults together made a large tick take 164 s. A new leader lost its links to 15 sound workers, for [a cause that is still unknown](leads.md#operating), so Spark took the run. Two stages before its end, it [began again as a full run](bugs/a-stage-for-hot-keys-turns-a-run-into-a-full-one.md). And calls to the silent NameNode [failed over one by one](bugs/calls-take-turns-at-a-silent-namenode.md).
 The last two were fixed before the run at full size, where none of the three recurred. It could not have shown the second, which came with the giant's pages returning: we left those out, since a full run would have hidden every earlier version from the check.

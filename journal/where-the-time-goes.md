@@ -6,6 +6,8 @@ Stragglers, the grid and the start of 490 executors show only on that many machi
 **`verify` agreed at the end, and every load took 5 to 16 times its limit.** In a tick the workers are idle three quarters of the time: they wait for the NameNode, and for each stage's last machine. In the build they are busy, with twice the work that is needed.
 There is no cliff in the wait: each larger tick stayed on the resident workers, and took less than in proportion.
 
+[A second run](where-the-time-goes-3.md) followed the work on speed.
+
 ## The run
 
 The build was 0.4.0 (`5413ee671`) with one commit on top, "Log where each attempt's time goes, and give a task ten tries". It ran once, on the cluster of [the scale page](../docs/reference/scale.md): 200 million pages, 490 workers of 1 core, 400 of them in pairs, the hot key, 1% of all attempts failing, and 2,000 reads a second.
