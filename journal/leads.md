@@ -41,7 +41,7 @@ Suspected losses and wrong answers come first.
 
 ## Operating
 
-- Seen once, [on 500 machines](where-the-time-goes-3.md#what-broke): 105 of a zone's 163 Spark workers took 45 to 125 s to return after a cut of four minutes. A requested full run spent 90 s on erasing what a pin kept, and as that began, the leader closed its links to 33 sound workers.
+- Seen once, [on 500 machines](where-the-time-goes-3.md#what-broke): 105 of a zone's 163 Spark workers took 45 to 125 s to return after a cut of four minutes. A requested full run spent 90 s on erasing what a pin kept. Nine executors died, probably of a lack of memory; their smaller heap has not run at that size.
 - Seen once, on 60 workers with a zone cut off: a new leader's links to 15 sound workers closed within 1.4 s, so Spark took the run. Neither end logged why. Both now do.
 - Seen once: while a worker's disk froze for 2 s at a time, a full run on Spark took 112 s. The activity named that worker as slow, but it was never excluded.
 - Seen once: a deployment stayed `held` for 90 s after its approval, on S3, after an upgrade, takeovers and a rollback. `approve` may have accepted a hold that an archived rollback had closed, so that the next try was held anew.

@@ -122,10 +122,10 @@ To save time we had frozen the Spark workers of the 11 slowest machines, and dur
 
 Nothing was lost or wrong. Each of these was seen once:
 
-- **Nine of 478 executors were killed, with exit code 137,** in that full run. We suspect the kernel's lack of memory, but did not save its log. Large runs now stay on the pairs, and an ingest process keeps what it has once used: 0.6 GB after the build, and 1.4 GB after the 25%. An executor takes up to 2.0 GB of the machine's 4 GiB, and the other daemons 0.4. Twice both copies of a block were lost, and a stage waited for its maps again.
+- **Nine of 478 executors were killed, with exit code 137,** in that full run. We suspect the kernel's lack of memory, but did not save its log. Large runs now stay on the pairs, and an ingest process keeps what it has once used: 0.6 GB after the build, and 1.4 GB after the 25%. An executor takes up to 2.0 GB of the machine's 4 GiB, and the other daemons 0.4. Twice both copies of a block were lost, and a stage waited for its maps again. The executor's heap [is now smaller](bugs/executors-outgrow-a-machine-of-one-core.md), which has not run at this size.
 - **`verify` has one wave of long tasks,** on three quarters of the cores that it finds at its start. Its 250 maps took 175 s each, nine tenths had ended after 236 s, and the last after 546, beside the full run and after a killed executor. We gave it up after 11.5 minutes, in its second stage of five.
 - **105 of the zone's 163 Spark workers were not back after 45 s,** which is why `verify` had 250 tasks and not 334. All were back after 125 s, and the ingest processes after 17. Those that we looked at had logged nothing, so their old connections were probably waiting to retransmit.
-- **The full run spent 90 s on erasing removed data,** and then reported that `verify`'s pin had prevented that. As that began, the leader closed its links to 33 sound workers.
+- **The full run spent 90 s on erasing removed data,** and then reported that `verify`'s pin had prevented that. As that began, the leader logged closed links to 33 workers; by reading, those were spares that it had dropped during the cut.
 
 ## The rehearsal
 
