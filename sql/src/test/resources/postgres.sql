@@ -90,3 +90,9 @@ SELECT id, CASE WHEN id > 3 THEN NOT id > 5 ELSE NOT (FALSE AND TRUE) END FROM o
 SELECT id, FLOOR(0.29 * 1e2), 1e-1 + 2e-1 = 3e-1, qty / 1e1, (cents * 1e2)::TEXT, (-1.50e1)::TEXT, (5.)::TEXT FROM orders
 SELECT id, (SELECT MAX(o.qty) FILTER (WHERE s.staff > 1) FROM shops s) FROM orders o
 SELECT id, (SELECT SUM(n) FROM (SELECT o.qty AS n FROM shops) s) FROM orders o
+SELECT customer, qty FROM orders o GROUP BY qty, customer HAVING EXISTS (SELECT 1 FROM shops WHERE id = o.customer) OR EXISTS (SELECT 1 FROM shops WHERE staff = o.qty)
+SELECT id FROM orders o WHERE EXISTS (SELECT 1 FROM orders i GROUP BY qty HAVING EXISTS (SELECT 1 FROM shops WHERE id = o.qty) AND NOT EXISTS (SELECT 1 FROM shops WHERE staff = i.qty))
+SELECT s.id, c.customer FROM shops s FULL JOIN customers c ON s.id = c.customer AND s.staff IN (SELECT qty FROM orders o GROUP BY qty, customer HAVING EXISTS (SELECT 1 FROM shops WHERE id = o.customer) OR EXISTS (SELECT 1 FROM shops WHERE staff = o.qty))
+SELECT qty, COUNT(*) FROM orders o GROUP BY qty HAVING EXISTS (SELECT 1 FROM shops WHERE id = o.qty) OR EXISTS (SELECT 1 FROM shops WHERE staff = o.qty)
+SELECT n, (SELECT MAX(staff) - g.n FROM shops) FROM (SELECT qty AS n, customer AS m FROM orders) g GROUP BY n, m
+SELECT a, (SELECT MAX(staff) + g.a FROM shops) FROM (VALUES (1, 2), (3, 4)) g (a, b) GROUP BY a, b

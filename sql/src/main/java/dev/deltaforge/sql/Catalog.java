@@ -19,6 +19,7 @@ import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.schema.impl.AbstractTable;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
@@ -67,8 +68,35 @@ final class Catalog {
       if (aliases != null && !aliases.isEmpty()) {
         RelNode rows = board.root();
         var columns = rexBuilder.identityProjects(rows.getRowType());
-        board.setRoot(LogicalProject.create(rows, List.of(), columns, aliases, Set.of()), true);
+        RelNode named = LogicalProject.create(rows, List.of(), columns, aliases, Set.of());
+        // A GROUP BY of all columns renames those of the last step.
+        board.setRoot(LogicalProject.create(named, List.of(), columns, aliases, Set.of()), true);
       }
+    }
+
+    /**
+     * Calcite leaves out a projection that changes nothing, and then fails if the HAVING has two
+     * correlated subqueries. So it gets one more value, which is dropped again.
+     */
+    @Override
+    protected void convertAgg(
+        Blackboard board, SqlSelect select, List<SqlNode> order, List<SqlNode> extra) {
+      if (select.getHaving() == null) {
+        super.convertAgg(board, select, order, extra);
+        return;
+      }
+      SqlNode spare = SqlLiteral.createBoolean(true, select.getParserPosition());
+      super.convertAgg(board, select, order, Relation.concat(extra, List.of(spare)));
+      var all = (LogicalProject) board.root();
+      int width = all.getProjects().size() - 1;
+      board.setRoot(
+          LogicalProject.create(
+              all.getInput(),
+              List.of(),
+              all.getProjects().subList(0, width),
+              all.getRowType().getFieldNames().subList(0, width),
+              all.getVariablesSet()),
+          false);
     }
   }
 

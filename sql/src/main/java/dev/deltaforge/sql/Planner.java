@@ -5,7 +5,9 @@ import dev.deltaforge.sql.Plan.Kind;
 import dev.deltaforge.sql.Plan.Order;
 import dev.deltaforge.sql.Plan.Scan;
 import java.math.BigDecimal;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,11 +36,20 @@ import org.apache.calcite.sql.SqlKind;
 final class Planner {
   private final Map<CorrelationId, OuterRow> outerRows = new HashMap<>();
 
+  /** The filters whose conditions are being read, the innermost first. */
+  private final Deque<OuterRow> openFilters = new ArrayDeque<>();
+
   /** The step that has a subquery, and the values of the row that it runs that for. */
-  private record OuterRow(RelNode step, List<Expr> values) {}
+  private record OuterRow(RelNode step, List<Expr> values) {
+    int placeOf(String column) {
+      return Planner.placeOf(column, step instanceof Join ? step : step.getInput(0));
+    }
+  }
 
   /** Returns a query's plan, or throws a {@link Refusal}. */
   Relation relation(RelNode node) {
+    // A step may be planned twice, and its first row must not be seen then.
+    node.getVariablesSet().forEach(outerRows::remove);
     var types = RelOptUtil.getFieldTypeList(node.getRowType()).stream().map(Type::of).toList();
     if (node instanceof TableScan scan) {
       String name = scan.getTable().getQualifiedName().get(0);
@@ -52,7 +63,10 @@ final class Planner {
               .toList());
     } else if (node instanceof Filter filter) {
       Relation input = relation(filter.getInput());
-      return input.on(scope(filter, input).filter(filter.getCondition()));
+      openFilters.push(new OuterRow(filter, input.values()));
+      Plan passed = scope(filter, input).filter(filter.getCondition());
+      openFilters.pop();
+      return input.on(passed);
     } else if (node instanceof Project project) {
       Relation input = relation(project.getInput());
       // Values that are used twice, in one query after another, would double the code each time.
@@ -77,24 +91,24 @@ final class Planner {
   /**
    * Returns a value of the outer query's row. Calcite numbers it among all the columns of a FROM
    * clause, and does not always correct that for a GROUP BY or a part of the clause. So it is found
-   * by its name, which {@link Binder} has made unique.
+   * by its name, which {@link Binder} has made unique. A HAVING declares only its first subquery's
+   * row.
    */
   Expr outerValue(RexCorrelVariable variable, RelDataTypeField field) {
-    OuterRow row = outerRows.get(variable.id);
-    int place =
-        row == null
-            ? -1
-            : placeOf(field.getName(), row.step instanceof Join ? row.step : row.step.getInput(0));
-    if (place < 0) {
-      String name = field.getName().replaceAll("#\\d+", "");
-      throw Refusal.of("A subquery that uses the outer column " + name + " from here", name);
+    OuterRow declared = outerRows.get(variable.id);
+    for (OuterRow row : declared == null ? openFilters : List.of(declared)) {
+      int place = row.placeOf(field.getName());
+      if (place >= 0) {
+        return row.values.get(place);
+      }
     }
-    return row.values.get(place);
+    String name = field.getName().replaceAll("#\\d+", "");
+    throw Refusal.of("A subquery that uses the outer column " + name + " from here", name);
   }
 
   /** Returns where a step's rows have a column, which may have been renamed or grouped, or -1. */
   private static int placeOf(String column, RelNode step) {
-    int own = step.getRowType().getFieldNames().indexOf(column);
+    int own = step instanceof TableScan ? -1 : step.getRowType().getFieldNames().indexOf(column);
     if (own >= 0 || step.getInputs().size() != 1) {
       return own;
     }
