@@ -44,8 +44,6 @@ Suspected losses and wrong answers come first.
 - Seen once, [on 500 machines](where-the-time-goes-3.md#what-broke): 105 of a zone's 163 Spark workers took 45 to 125 s to return after a cut of four minutes. A requested full run spent 90 s on erasing what a pin kept. Nine executors died, probably of a lack of memory; their smaller heap has not run at that size.
 - Seen once, on 60 workers with a zone cut off: a new leader's links to 15 sound workers closed within 1.4 s, so Spark took the run. Neither end logged why. Both now do.
 - Seen once: while a worker's disk froze for 2 s at a time, a full run on Spark took 112 s. The activity named that worker as slow, but it was never excluded.
-- Seen once: a deployment stayed `held` for 90 s after its approval, on S3, after an upgrade, takeovers and a rollback. `approve` may have accepted a hold that an archived rollback had closed, so that the next try was held anew.
-- Read: a salvage drops the costly answers that were saved since the backup, so they are paid for again.
 - Seen once, on a crowded machine: a ninth executor died in `a-killing-record-is-never-quarantined-if-pods-start-slowly`. Eight is the least: two in the small run, and three in each of Spark's searches. A retry that waits 20 s in vain for the news of a death would add one, without a lost count.
 - Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).

@@ -26,4 +26,4 @@ A pending rollback cannot be repeated, since the restored store lacks its versio
 
 The steps are printed as commands, because the test can then follow them to the letter. `RandomLostFilesTest` does so for the loss of each file in turn.
 
-**Limits.** Saved answers since the backup are asked for again. Validators are not written, so the next revisit of a page is refused. The loss of the newest version's entry, or of the newest entry of another log, is outside that test.
+**Limits.** Validators are not written, so the next revisit of a page is refused. The loss of the newest version's entry, or of the newest entry of another log, is outside that test.

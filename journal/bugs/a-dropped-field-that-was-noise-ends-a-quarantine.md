@@ -12,3 +12,14 @@ Noise that 0.4.0 accepted has no such hashes, so there the first fix still decid
 **Test.** `LiveFieldsTest.aQuarantineOutlastsADroppedFieldThatWasNoise`, and `soDoesItIfThatFieldWasInAList`.
 
 **Cost.** For a record with several fields, each line of noise is hashed once more with XXH3, and its key takes 24 bytes more in the order set, and 8 for each field.
+
+We timed four noisy recrawls, with 2% of real changes, on a lone server with 8 cores. `8cca03a01` and the fix alternated, with all else that had changed that day. The function was almost free, which shows the hashes at their worst.
+
+| records | core-seconds before | after | kept input after seven crawls, MB |
+| --- | --- | --- | --- |
+| 6,000 of 30 kB, one field as in `webindex` | 8.3, 6.4, 6.2 | 6.5, 6.2, 6.1 | 90, unchanged |
+| the same with five fields | 8.1, 6.8, 6.1 | 7.1, 6.5, 6.3 | 90 to 94 |
+| 60,000 of 2 kB, five fields | 10.8, 8.3, 7.4 | 9.5, 8.5, 8.2 | 96 to 135 |
+
+So the medians differ by under 4%, and the quietest pair of the last row by 11%. The disk's cost is about 110 bytes for each noisy line of a kept version, and we have not won it back.
+A first version built each line's hashes and stamp with streams. On a crowded machine its last row took 14.7 and 16.3 for six crawls, against 13.8.

@@ -14,3 +14,5 @@ A `finally` can let the task go on before the future has the error, so it still 
 **Test.** `CaughtLackOfMemoryTest.norDoesOneThatIsGivenAnotherClassesMethod`.
 
 **Cost.** Four more classes of the JDK are rewritten as a process first loads a job. The job's methods have no added handler any more.
+
+The guard's tests, `CaughtLackOfMemoryTest` and the demo also pass on Java 21.0.10 and 25.0.2. `NoiseTest.aPageIsNoNoiseIfAnyThreadLackedMemoryMeanwhile` covers uploads.

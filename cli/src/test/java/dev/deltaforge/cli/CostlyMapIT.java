@@ -94,6 +94,32 @@ class CostlyMapIT {
   }
 
   @Test
+  void aSalvageKeepsTheAnswersSinceTheBackup() throws IOException {
+    Path backup = folder.resolve("backup");
+    Path restored = folder.resolve("restored");
+    Path out = folder.resolve("out");
+    json("backup", store, backup);
+    submit("new");
+    json("run", store);
+    List<String> paid = takeCalls();
+    submit("lost");
+    Folders.damage(store.resolve("uploads"));
+
+    for (var step :
+        json("restore", backup, restored, "--catch-up-from", store, "--take-over", "--salvage", out)
+            .at("/resend/steps")
+            .findValues("command")) {
+      List<String> words = new ArrayList<>();
+      step.forEach(it -> words.add(it.asText()));
+      Cli.run(words.toArray()).succeeded();
+    }
+
+    assertThat(takeCalls()).isEmpty();
+    assertThat(verdictsIn(restored)).containsExactlyInAnyOrderElementsOf(paid);
+    json("verify", restored);
+  }
+
+  @Test
   void aRunThatIsKilledOrCancelledInACallRepeatsOnlyItsOwnCalls() throws Exception {
     submit("new");
     Path hang = Files.createFile(folder.resolve("hang"));

@@ -294,6 +294,32 @@ class SalvageStepsTest extends SourceCase {
         .isEqualTo("a=3 b=1 e=5 f=1");
   }
 
+  @Test
+  void smallLossesSinceTheBackupStillAddUp() throws IOException {
+    Path checked = folder.resolve("checked.jar");
+    Jars.checkedSizes(checked, Shop.PLAIN);
+    json("deploy", store, "--jar", checked);
+    take("1.jsonl", "a=1 b=1");
+    json("backup", store, backup);
+    publish(store, "c=1 d=1");
+    json("submit", store, deletes("c"));
+    json("run", store);
+    json("submit", store, file("a=1"));
+    loseUploads();
+    json("submit", store, deletes("d"));
+    JsonNode steps = salvageSteps();
+
+    ((ArrayNode) steps).remove(steps.size() - 1);
+    follow(steps, task -> {});
+
+    run("run", restored).failed(1, "would shrink from 4 rows to 2");
+  }
+
+  private Path deletes(String keys) throws IOException {
+    String lines = keys.replaceAll(".", "{\"id\": \"$0\", \"deleted\": true}\n");
+    return Files.writeString(folder.resolve("wrong.jsonl"), lines);
+  }
+
   /** Takes all steps but the last run. */
   private void salvageAHeldBatch(boolean hasSource) throws IOException {
     Path checked = folder.resolve("checked.jar");
@@ -309,8 +335,7 @@ class SalvageStepsTest extends SourceCase {
       arrive("2.jsonl", "a=2");
       sync(store).succeeded();
     }
-    String deletes = "cd".replaceAll(".", "{\"id\": \"$0\", \"deleted\": true}\n");
-    json("submit", store, Files.writeString(folder.resolve("wrong.jsonl"), deletes));
+    json("submit", store, deletes("cd"));
     JsonNode steps = salvageSteps();
 
     ((ArrayNode) steps).remove(steps.size() - 1);

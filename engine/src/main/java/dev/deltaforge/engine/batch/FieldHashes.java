@@ -11,6 +11,7 @@ import dev.deltaforge.store.text.ScalarText;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -28,6 +29,7 @@ public final class FieldHashes {
   private final List<Long> paths = new ArrayList<>();
   private final Node root;
   private final long[] sums;
+  private final int[] inOrderOfPaths;
   private final RowWriter fields = new RowWriter();
   private final RowReader in = new RowReader();
 
@@ -41,6 +43,12 @@ public final class FieldHashes {
     decoder = new BodyDecoder(schema, wanted);
     root = nodeOf("", schema.bodyOf(wanted));
     sums = new long[paths.size()];
+    inOrderOfPaths =
+        IntStream.range(0, sums.length)
+            .boxed()
+            .sorted(Comparator.comparing(paths::get))
+            .mapToInt(it -> it)
+            .toArray();
   }
 
   /** Returns the hashes of a stored body, or none if its fingerprint says as much. */
@@ -64,11 +72,14 @@ public final class FieldHashes {
     add(root, root.shape, 0);
     // The scales of the key's decimals follow the fields.
     sums[root.index] += hashOfBytes(in.position(), fields.length());
-    return IntStream.range(0, sums.length)
-        .filter(i -> sums[i] != 0)
-        .mapToLong(i -> paths.get(i) | (sums[i] & VALUES))
-        .sorted()
-        .toArray();
+    long[] hashes = new long[sums.length];
+    int count = 0;
+    for (int index : inOrderOfPaths) {
+      if (sums[index] != 0) {
+        hashes[count++] = paths.get(index) | (sums[index] & VALUES);
+      }
+    }
+    return count == hashes.length ? hashes : Arrays.copyOf(hashes, count);
   }
 
   private Node nodeOf(String path, Shape shape) {

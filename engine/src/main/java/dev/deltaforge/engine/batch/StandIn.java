@@ -1,7 +1,6 @@
 package dev.deltaforge.engine.batch;
 
 import java.util.Arrays;
-import java.util.stream.LongStream;
 
 /**
  * Says that a kept record stands in for another: for a line that was taken for noise, or for that
@@ -56,14 +55,17 @@ public record StandIn(long kept, long sent, long live, int liveFields, long... f
     if (length() == 0) {
       return stamp;
     }
-    long counts = (long) liveFields << Integer.SIZE | fields.length;
-    LongStream own =
-        length() == SHORT_LENGTH
-            ? LongStream.of(SHORT, kept, sent)
-            : LongStream.concat(
-                LongStream.of(LONG, kept, sent, live, counts), LongStream.of(fields));
-    return stamp.withValidators(
-        LongStream.concat(own, LongStream.of(stamp.validators())).toArray());
+    long[] all = new long[length() + stamp.validators().length];
+    all[0] = length() == SHORT_LENGTH ? SHORT : LONG;
+    all[1] = kept;
+    all[2] = sent;
+    if (all[0] == LONG) {
+      all[3] = live;
+      all[4] = (long) liveFields << Integer.SIZE | fields.length;
+      System.arraycopy(fields, 0, all, FIRST_FIELD, fields.length);
+    }
+    System.arraycopy(stamp.validators(), 0, all, length(), stamp.validators().length);
+    return stamp.withValidators(all);
   }
 
   /** Undoes {@link #addTo}. */

@@ -6,6 +6,7 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.Note;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -13,6 +14,8 @@ import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.Hold.FailedCheck;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.log.EntryFile;
+import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.RequestKeys;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
@@ -41,6 +44,7 @@ import java.util.function.Supplier;
  */
 public record Checks(Store store, Version base, JobCode job, Long deployment) {
   private static final Note<Passed> PASSED = Note.lasting("checks", Codec.of(Passed.class));
+  private static final String SALVAGED = "salvaged-sizes";
 
   /**
    * What the checks of a version leave for those of the next. Part of the store's format.
@@ -50,6 +54,22 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
    * @param approvedTables those that must be empty, so that any rows in them have been approved
    */
   record Passed(String job, Map<String, RecentSizes> sizes, Set<String> approvedTables) {}
+
+  /** The largest recent sizes of a salvaged store's tables, which count after so many batches. */
+  record Salvaged(long after, Map<String, Long> largest) {}
+
+  /** Has the losses that add up in an old store's state go on doing so in the restored store. */
+  public static void salvage(State old, Store restored) {
+    Map<String, Long> largest = new HashMap<>();
+    PASSED
+        .readFrom(old)
+        .ifPresent(it -> it.sizes.forEach((name, sizes) -> largest.put(name, sizes.largest())));
+    restored.storage().deleteForReuse(SALVAGED);
+    if (!largest.isEmpty()) {
+      byte[] json = SavedJson.write(new Salvaged(restored.accepted(), largest));
+      restored.storage().putIfAbsent(SALVAGED, EntryFile.encode(0, 0, json, new byte[0]));
+    }
+  }
 
   /** The phase around a run. What a held run has paid for costly maps is kept for the next. */
   public static RunResult around(Start start, Function<Start, RunResult> rest) {
@@ -93,7 +113,9 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
     for (Check check : job.graph().checks()) {
       Table table = named(check.table(), tables).orElseThrow();
       if (check instanceof Check.ShrinksAtMost limit) {
-        RecentSizes sizes = sizesBefore(table.name(), before);
+        RecentSizes sizes =
+            sizesBefore(table.name(), before)
+                .with(salvagedSize(table, inputVersion), Instant.now());
         OptionalLong approved = approvals.sizeOf(table);
         if (approved.isPresent() && shrinkage(table, sizes.largest(), limit.share()).isPresent()) {
           // An approved size replaces all the earlier ones.
@@ -153,6 +175,23 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
         .readFrom(store.state(version.number()))
         .filter(it -> it.job.equals(version.job()))
         .orElse(new Passed(version.job(), Map.of(), Set.of()));
+  }
+
+  /** Only the version that takes a salvage's first batch has one. For others it is 0. */
+  private long salvagedSize(Table table, long inputVersion) {
+    return Damage.unlessDamaged(this::readSalvaged)
+        .filter(it -> base.inputVersion() <= it.after && it.after < inputVersion)
+        .map(it -> it.largest.get(table.name()))
+        .orElse(0L);
+  }
+
+  private Salvaged readSalvaged() {
+    if (store.storage().size(SALVAGED).isEmpty()) {
+      return null;
+    }
+    try (EntryFile file = new EntryFile(store.storage(), SALVAGED, 0)) {
+      return SavedJson.read(file.summary(), Salvaged.class);
+    }
   }
 
   private RecentSizes sizesBefore(String table, Passed before) {

@@ -130,7 +130,9 @@ public record Holds(Store store) {
                   .filter(
                       it ->
                           hasSameBase(it, head)
-                              ? isOpen(it, head) && isWanted(it.hold, building)
+                              ? isOpen(it, head)
+                                  && isWanted(it.hold, building)
+                                  && !precedesRollback(it)
                               : it.hold.approved())
                   .findAny()
                   .orElseThrow(
@@ -303,7 +305,11 @@ public record Holds(Store store) {
                 deployment == null
                     || !it.isOf(deployment)
                     || !it.hold.approved()
-                    || store.contentsOf("", it.accepted).noneMatch(Holds::isRollback));
+                    || !precedesRollback(it));
+  }
+
+  private boolean precedesRollback(Entry entry) {
+    return store.contentsOf("", entry.accepted).anyMatch(Holds::isRollback);
   }
 
   private boolean isOpen(Entry entry, Version head) {

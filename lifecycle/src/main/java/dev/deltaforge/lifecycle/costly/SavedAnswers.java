@@ -7,15 +7,26 @@ import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.engine.state.StateEdit.Addition;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.zset.Cursor;
+import dev.deltaforge.zset.MergingCursor;
 import dev.deltaforge.zset.Segment;
+import dev.deltaforge.zset.SegmentFile;
+import dev.deltaforge.zset.SegmentReader;
+import dev.deltaforge.zset.SegmentWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** The phase that maintains the saved answers of costly maps around a run. */
@@ -88,6 +99,41 @@ public final class SavedAnswers {
     if (!answers.isEmpty()) {
       long head = store.head().number();
       new UncommittedAnswers(store.storage(), head, store.numberAfter(head), job).keep(answers);
+    }
+  }
+
+  /**
+   * Leaves a restored store the answers that a state of the old one has gained, as a failed run
+   * would. A set with a damaged file is left out, since that file may have erased some.
+   */
+  public static void salvage(Store old, State state, JobCode job, Store restored) {
+    Storage storage = restored.storage();
+    long head = restored.head().number();
+    State own = Damage.unlessDamaged(() -> restored.state(head)).orElse(State.EMPTY);
+    for (String set : AnswerSets.in(state)) {
+      List<Segment> gained = new ArrayList<>(state.segments(set));
+      gained.removeAll(new HashSet<>(own.segments(set)));
+      String folder = Folders.STATE + "/" + Folders.uniqueName(restored.numberAfter(head));
+      storage.prepare(folder);
+      Damage.unlessDamaged(() -> copy(gained, old, storage, folder + "/answers").orElse(null))
+          .ifPresent(it -> keepUncommitted(restored, job, List.of(new Addition(set, it))));
+      storage.delete(List.of(folder));
+    }
+  }
+
+  private static Optional<Segment> copy(List<Segment> some, Store from, Storage to, String path) {
+    try (SegmentReader reader = new SegmentReader(from.storage());
+        SegmentFile file = new SegmentFile(to, path)) {
+      SegmentWriter writer = file.segment(SegmentWriter.Layout.PROBED);
+      for (Cursor rows = MergingCursor.of(some.stream().<Cursor>map(reader::cursor).toList());
+          rows.next(); ) {
+        if (rows.weight() > 0) {
+          writer.add(rows);
+        }
+      }
+      Optional<Segment> written = writer.finish();
+      file.finish();
+      return written;
     }
   }
 

@@ -11,6 +11,8 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Usage;
 import dev.deltaforge.formats.export.ReadableLines;
 import dev.deltaforge.formats.export.ReadableRecords;
+import dev.deltaforge.lifecycle.check.Checks;
+import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
@@ -51,7 +53,7 @@ import java.util.stream.Stream;
 
 /**
  * Lists what a restored store lacks of an old one that cannot be copied, and writes out what is
- * readable of it. It changes neither store: the operator sends it all again, as ordinary batches.
+ * readable of it. The operator sends it all again, as ordinary batches.
  */
 public record Salvage(Store old, Store restored, Path folder) {
   /** Has the {@link Report}, and is written last. */
@@ -146,11 +148,11 @@ public record Salvage(Store old, Store restored, Path folder) {
     List<Records> records = new ArrayList<>();
     NavigableMap<Long, Receipt> toSend = new TreeMap<>();
     receipts.forEach(it -> toSend.put(it.number(), it));
+    Optional<Base> base =
+        Damage.unlessDamaged(() -> base(toSend, old.head().number()).orElse(null));
+    base.ifPresent(it -> passOnWhatNoBatchBrings(it.state));
     long covered =
-        Damage.unlessDamaged(() -> base(toSend, old.head().number()).orElse(null))
-            .filter(base -> writeRecords(base.state, records, steps))
-            .map(Base::upTo)
-            .orElse(0L);
+        base.filter(it -> writeRecords(it.state, records, steps)).map(Base::upTo).orElse(0L);
     boolean hasUnnamed = unnamed > 0 && restored.accepted() + unnamed > covered;
     if (hasUnnamed) {
       steps.task(
@@ -232,6 +234,14 @@ public record Salvage(Store old, Store restored, Path folder) {
     }
     restored.history().expectSalvaged(covered, id);
     steps.endOfRecords(input.get(), folder.resolve(NO_LINES), id);
+  }
+
+  private void passOnWhatNoBatchBrings(State state) {
+    Checks.salvage(state, restored);
+    if (old.partitions() == restored.partitions()) {
+      Damage.unlessDamaged(() -> Jobs.current(old))
+          .ifPresent(job -> SavedAnswers.salvage(old, state, job, restored));
+    }
   }
 
   private boolean hasChecks() {

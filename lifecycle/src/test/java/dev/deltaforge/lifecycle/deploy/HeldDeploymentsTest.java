@@ -120,6 +120,26 @@ class HeldDeploymentsTest {
   }
 
   @Test
+  void aHoldThatAnArchivedRollbackHasClosedCannotBeApproved() {
+    deploy("fox", "wasp");
+    String hold = held();
+    one.store.rollBack("undo", 1, true);
+    one.publish(Mode.AUTO);
+    for (int i = 0; i < 150; i++) {
+      one.store.fenceUploads(i + 1);
+    }
+    one.tickAndClean();
+    // With the next epoch, this process forgets the archived entries.
+    for (int i = 150; i < 190; i++) {
+      one.store.fenceUploads(i + 1);
+    }
+    assertThat(one.store.history().knownAfter(3)).isEmpty();
+
+    assertThatThrownBy(() -> one.deployments.approve(hold)).hasMessageContaining("no open hold");
+    assertThat(one.deployments.approve(held()).approved()).isTrue();
+  }
+
+  @Test
   void aPublishedApprovalMayBeRepeatedAfterALaterHold() {
     one.submit("notes", "wasp");
     String hold = held();

@@ -282,6 +282,14 @@ class NoiseTest {
         .hasMessageContaining("http://one/");
   }
 
+  /** The thread is not known as the job's, as one of the common pool is not. */
+  @Test
+  void aPageIsNoNoiseIfAnyThreadLackedMemoryMeanwhile() {
+    Submitted answer = site.send(line("one", html("a", "starved")) + line("two", SECOND));
+
+    assertThat(answer.noise()).isOne();
+  }
+
   @Test
   void aCallThatIsStoppedLeavesItsLineWhole() {
     assertThat(site.send(line("one", html("a", "deaf")) + line("two", SECOND)).noise()).isZero();

@@ -44,10 +44,17 @@ final class NoisyStore implements AutoCloseable {
                   : job.input(pages.readAs(Seen.class, page -> read(page, fields))),
               "url");
         }
+        static Object starve() { throw new OutOfMemoryError("Java heap space"); }
         static Seen read(Page page, int fields) {
           if (page.html().contains("counted")) calls++;
           if (page.html().contains("poison")) throw new IllegalStateException("poison");
           if (page.html().contains("bottomless")) return read(page, fields);
+          if (page.html().contains("starved")) {
+            var worker = new Thread(new java.util.concurrent.FutureTask<>(Mine::starve));
+            worker.setContextClassLoader(null);
+            worker.start();
+            while (worker.isAlive()) Thread.yield();
+          }
           for (int stops = page.html().split("deaf").length; stops > 1; stops--) {
             java.util.concurrent.locks.LockSupport.parkNanos(60_000_000_000L);
             if (stops > 2) Thread.interrupted();
