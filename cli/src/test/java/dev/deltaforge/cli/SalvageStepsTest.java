@@ -250,8 +250,13 @@ class SalvageStepsTest extends SourceCase {
     json("release", store, "a", "--fingerprint", name);
     // This one names no record of its key, and so does nothing.
     json("quarantine", store, "b", "--fingerprint", name);
+    // A later entry of the log has no say in either.
+    json("submit", store, file("lost=2"));
+    Path entry = lastEntry();
+    json("submit", store, file("lost=3"));
+    Files.delete(entry);
 
-    salvage(
+    salvageWithoutUploads(
         task -> {
           if (task.contains("deployment")) {
             json("deploy", restored, "--jar", narrow, "--wait");

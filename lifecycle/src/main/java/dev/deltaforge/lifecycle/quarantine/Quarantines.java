@@ -257,7 +257,7 @@ public record Quarantines(Store store, JobCode job) {
 
   /**
    * Returns the keys, in hexadecimal, whose records a quarantine or a release will find under the
-   * names that it gives. Returns nothing if the batch with this number is not pending.
+   * names that it gives. Returns nothing unless it and the batches before it are pending.
    */
   public Optional<Set<String>> keysFoundBy(
       Batch batch, long number, List<Operation.Revision> named, List<String> keyWords) {
@@ -265,23 +265,23 @@ public record Quarantines(Store store, JobCode job) {
     List<RecordKey> keys = RecordKey.parseAll(input, keyWords, store.partitions());
     BiFunction<KeyLookup, RecordKey, List<String>> find =
         batch.kind() == Batch.Kind.RELEASE ? KeyLookup::quarantined : KeyLookup::present;
-    return withPending(
-        (head, batches) -> {
-          long before = number - 1 - head.inputVersion();
-          if (before < 0) {
-            return Optional.empty();
-          }
-          KeyLookup lookup = lookUp(input, head, batches.subList(0, (int) before), keys);
-          return Optional.of(
-              keys.stream()
-                  .filter(
-                      key ->
-                          find.apply(lookup, key).stream()
-                              .anyMatch(
-                                  it -> named.contains(new Operation.Revision(key.hex(), it))))
-                  .map(RecordKey::hex)
-                  .collect(Collectors.toSet()));
-        });
+    Version head = store.head();
+    if (number <= head.inputVersion()) {
+      return Optional.empty();
+    }
+    List<Batch> before = store.batchesStillLogged(head.inputVersion(), number - 1);
+    if (head.inputVersion() + before.size() < number - 1) {
+      return Optional.empty();
+    }
+    KeyLookup lookup = lookUp(input, head, before, keys);
+    return Optional.of(
+        keys.stream()
+            .filter(
+                key ->
+                    find.apply(lookup, key).stream()
+                        .anyMatch(it -> named.contains(new Operation.Revision(key.hex(), it))))
+            .map(RecordKey::hex)
+            .collect(Collectors.toSet()));
   }
 
   private KeyLookup lookUp(
