@@ -32,7 +32,8 @@ Suspected losses and wrong answers come first.
 - When an ingest process joins or leaves, the others' ranges of fingerprints shift, and they read much of them again.
 - Three cases of `StoreElectionIT` have margins of only 1 to 3 s.
 - Packs, and two writers of one draft's slices, have no model.
-- Seen: a job with Jackson 2.15 breaks the test kit, and `ImageIO.getImageWriter(reader)` finds no plug-in of a job.
+- Seen: `ImageIO.getImageWriter(reader)` finds no plug-in of a job. The JDK probably loads its class by the system's loader, which no hook covers.
+- Seen: a job with Jackson 2.15 breaks the test kit, whose class path it shares. The tutorial asks for 2.21 or later.
 
 ## Jobs
 
