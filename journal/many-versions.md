@@ -33,5 +33,5 @@ One run, on three cores of a busy machine: a local server with 800 MB of heap, f
 ## What is left
 
 - The first read of an old version's table decodes the entry of each later version, and keeps a list of their segments, which its readers share. Each lookup then opens each delta of its partition.
-- A backup holds the list of all segments, and the next run waits for the check after a full run.
+- A backup holds the list of all segments, and clean-up waits for [the check after a full run](bugs/batches-waited-for-the-check-after-a-full-run.md).
 - A version of one changed record of 200 bytes takes 37 kB of a local disk: 13 for its log entry, 10 for input and 13 for state. The folders and the rounding to blocks are about 8 of those. Three times the store of `--keep 48` would allow about 8 kB in all, so entries would have to be saved as differences, and old versions' files be packed together. That was not tried.

@@ -26,7 +26,7 @@ A server of 128 MB met tiny uploads, followers, large uploads and 9,000 connecti
 ## What was not reached
 
 - Tenfold ages on S3 and HDFS, which take hours to make. Nor did we reach 15,000 followers, the limit of pending batches in a large heap, or any load on Amazon's S3.
-- On a remote storage, `log`, a first old read, the check after a full run and a backup's checks each read the versions one after another. That is linear, but each request adds its latency. Batches waited for the 165 s of a full run and its check on S3.
+- On a remote storage, `log`, a first old read, the check after a full run and a backup's checks each read the versions one after another. That is linear, but each request adds its latency. A full run and its check took 165 s on S3, and [batches no longer wait for the check](bugs/batches-waited-for-the-check-after-a-full-run.md).
 - Without a token, each new connection has its owner looked up in the system's table of sockets. So 7,000 took a minute, where 19,800 with a token took 10 s.
 
 ## A loss of power on S3

@@ -10,4 +10,4 @@
 
 **Test.** `KeptVersionsTest.theCheckOfOlderVersionsReadsEachAFewTimes`.
 
-**Cost.** The next run still waits for one read of each kept version's entry and delta.
+**Cost.** The next run still waited for one read of each kept version's entry and delta, until [the check went beside the runs](batches-waited-for-the-check-after-a-full-run.md).

@@ -140,6 +140,11 @@ public final class EngineWork implements LeaderWork {
   }
 
   @Override
+  public void mendBefore(long version) {
+    service.mendBefore(version);
+  }
+
+  @Override
   public void compact() {
     service.prepare();
   }

@@ -55,6 +55,9 @@ public interface LeaderWork extends AutoCloseable {
   /** Notes in the store that a run published nothing. */
   void noteFailure(Failure failure);
 
+  /** Checks the tables of the versions before this one, and repairs them, beside the runs. */
+  void mendBefore(long version);
+
   /** Compacts saved state, for the next run to commit. */
   void compact();
 

@@ -65,6 +65,11 @@ final class Maintenance implements AutoCloseable {
     thread.schedule(() -> cleanIfLastOrOverdue(run), QUIET_TO_CLEAN.toMillis(), MILLISECONDS);
   }
 
+  /** Clean-up waits for this task, which would take the files that it deletes for damaged. */
+  void betweenCleanUps(Runnable task) {
+    thread.execute(task);
+  }
+
   @Override
   public void close() {
     thread.shutdown();

@@ -228,6 +228,7 @@ public final class Scheduler implements Leader {
         asked.isPresent() ? asked.get().getValue() : new CompletableFuture<>();
     long pendingBefore = 0;
     long publishedBefore = work.seemsPublished();
+    boolean isAnsweredLater = false;
     try {
       noticeApproval();
       if (asked.isEmpty() && !trigger.isDue(Instant.now(), work::seemsPending)) {
@@ -235,11 +236,18 @@ public final class Scheduler implements Leader {
       }
       pendingBefore = work.seemsPending();
       long start = System.nanoTime();
-      JsonNode report =
-          run(asked.isPresent() ? asked.get().getKey() : new LeaderRequest.Run(Mode.AUTO));
+      LeaderRequest request =
+          asked.isPresent() ? asked.get().getKey() : new LeaderRequest.Run(Mode.AUTO);
+      JsonNode report = run(request);
       trigger.succeeded(Duration.ofNanos(System.nanoTime() - start), pendingBefore);
       reporter.succeeded();
-      result.complete(orRunWaitedFor(report));
+      JsonNode answer = orRunWaitedFor(report);
+      if (request.equals(new LeaderRequest.Run(Mode.FULL))) {
+        maintenance.betweenCleanUps(() -> mendAndAnswer(answer, result));
+        isAnsweredLater = true;
+      } else {
+        result.complete(answer);
+      }
     } catch (Throwable e) {
       DeltaForgeException failure = explain(e);
       if (failure.code() == ErrorCode.CANCELLED) {
@@ -259,9 +267,23 @@ public final class Scheduler implements Leader {
       resignIfUnreachable(failure);
     } finally {
       // Its caller gets an answer even if the failure could not be handled.
-      result.cancel(false);
+      if (!isAnsweredLater) {
+        result.cancel(false);
+      }
     }
     return true;
+  }
+
+  /** This reads every kept version, so only the caller of the full run waits for it. */
+  private void mendAndAnswer(JsonNode report, CompletableFuture<JsonNode> result) {
+    try {
+      work.mendBefore(report.path("version").asLong());
+      result.complete(report);
+    } catch (Throwable e) {
+      result.completeExceptionally(explain(e));
+    } finally {
+      result.cancel(false);
+    }
   }
 
   /** Each further try would wait a minute, and the executors may well reach another server. */

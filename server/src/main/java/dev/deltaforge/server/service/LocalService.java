@@ -210,12 +210,15 @@ public class LocalService implements Service {
     return quarantines(input).record(input, key);
   }
 
-  /** Runs the live job. One that is newly deployed waits for {@link #buildDeployment}. */
+  /**
+   * Runs the live job. One that is newly deployed waits for {@link #buildDeployment}. Whoever asks
+   * for a full run then calls {@link #mendBefore}.
+   */
   @Override
   public RunReport run(Mode mode, Progress progress) {
     return cancellations.during(
         "run",
-        () -> mended(mode, connected().engine().run(deployments.publisherOr(job), mode, progress)));
+        () -> erased(mode, connected().engine().run(deployments.publisherOr(job), mode, progress)));
   }
 
   /** Makes a full run if the latest version still names a file that a reader found damaged. */
@@ -232,16 +235,28 @@ public class LocalService implements Service {
 
   /** Builds a newly deployed job if there is one, and publishes all that was accepted so far. */
   protected final RunReport buildAndRun(Mode mode, Progress progress) {
-    return cancellations.during(
-        "run", () -> mended(mode, connected().deploymentRunner().runOnce(mode, progress)));
+    RunReport report =
+        cancellations.during(
+            "run", () -> erased(mode, connected().deploymentRunner().runOnce(mode, progress)));
+    if (mode == Mode.FULL) {
+      mendBefore(report.version());
+    }
+    return report;
   }
 
-  /** A full run that was asked for also repairs the tables of older versions. */
-  private RunReport mended(Mode asked, RunReport report) {
+  /** Checks the tables of the older versions, and repairs them. Runs may go on meanwhile. */
+  public void mendBefore(long version) {
+    Engine engine = connected().background();
+    cancellations.during(
+        "run",
+        () -> {
+          engine.mendBefore(version, older -> deployments.makerOf(older).orElseGet(job));
+          return null;
+        });
+  }
+
+  private RunReport erased(Mode asked, RunReport report) {
     if (asked == Mode.FULL) {
-      connected()
-          .engine()
-          .mendBefore(report.version(), version -> deployments.makerOf(version).orElseGet(job));
       new QuotedKeys(store).eraseBefore(report.version());
     }
     return report;

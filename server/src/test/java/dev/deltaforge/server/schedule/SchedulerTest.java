@@ -144,6 +144,37 @@ class SchedulerTest {
     }
   }
 
+  @Test
+  void checkAfterAFullRunFailsOnlyItsCaller() throws Exception {
+    cluster.duringMending = () -> Cluster.throwUndeclared(new Exception("Spark has stopped"));
+    try (Scheduler leader = lead()) {
+      assertFails(leader, new LeaderRequest.Run(Mode.FULL), "Spark has stopped");
+
+      assertThat(leader.handle(RUN).get().asText()).isEqualTo("done");
+      cluster.cleaned.get();
+    }
+  }
+
+  @Test
+  void termThatEndsDuringTheCheckAfterAFullRunReleasesItsCaller() {
+    var mending = new CompletableFuture<Void>();
+    var release = new CompletableFuture<Void>();
+    cluster.duringMending =
+        () -> {
+          mending.complete(null);
+          release.join();
+        };
+    CompletableFuture<JsonNode> answer;
+    try (Scheduler leader = lead()) {
+      answer = leader.handle(new LeaderRequest.Run(Mode.FULL));
+      mending.join();
+      leader.handle(RUN).join();
+    }
+
+    assertThat(answer).isCancelled();
+    release.complete(null);
+  }
+
   private Scheduler lead() {
     return new Scheduler(
         cluster, Schedule.OFF, new SingleServerElection(), new Signal(), new CompletableFuture<>());
@@ -164,6 +195,7 @@ class SchedulerTest {
     volatile long accepted;
     volatile long published;
     volatile Runnable duringRun = () -> {};
+    volatile Runnable duringMending = () -> {};
     volatile Store store;
     volatile Exception trouble;
 
@@ -223,6 +255,11 @@ class SchedulerTest {
 
     @Override
     public void noteFailure(Failure failure) {}
+
+    @Override
+    public void mendBefore(long version) {
+      duringMending.run();
+    }
 
     @Override
     public void compact() {}
