@@ -17,7 +17,9 @@ public final class Steps {
   /** Kills the server just before any of its threads makes the call for the {@code nth} time. */
   public static Cure crashAt(Daemon server, String call, int nth) {
     String trace = inject(server, call, "signal=KILL:when=" + nth);
-    Missed.unless(trace.contains("killed by SIGKILL"), "it made no such call");
+    // A worker that the server starts meanwhile is traced too, and may be the only one to end.
+    String itsEnd = "(\\[pid +" + server.pid() + "] )?\\+\\+\\+ killed by SIGKILL.*";
+    Missed.unless(trace.lines().anyMatch(line -> line.matches(itsEnd)), "it made no such call");
     Clock.await("the end of " + server, () -> server.processes().isEmpty());
     return Cure.NONE;
   }
