@@ -153,13 +153,15 @@ class Check:
 
     def _kept(self, kept: list[list[str]], records: model.Input, sent: dict[tuple[str, str], list[int]],
               input_version: int) -> None:
-        """`sent` has the places in the log of each line. Noise may stand for a fetch that a rollback has undone."""
+        """`sent` has the places in the log of each line."""
         live = model.live(records)
         self._hold("the store keeps each live key once", sorted(url for url, _ in kept) == sorted(live))
         for url, page in kept:
             places = [it for it in sent[url, page] if it <= input_version]
             self._hold("a kept record was sent, and differs from the last only in noise",
                        places and page.rsplit("|", 1)[0] == live.get(url), (url, page))
+            self._hold("no kept record is one that was deleted or undone",
+                       url in live and int(page.rsplit("|", 1)[1]) in records[url].tokens, (url, page, input_version))
             if places and url in live and records[url].redacted_in:
                 self._hold("no kept record is older than an exact line", places[-1] >= records[url].redacted_in,
                            (url, page, input_version))
@@ -216,6 +218,10 @@ class Check:
         for it in self.events["pinned"]:
             self._hold("a pinned version outlasts clean-up", it["status"] == 200, it)
         for it in self.events["cancelled"]:
+            met_a_fault = any(fault["began"] < it["ended"] and it["began"] < fault["ended"]
+                              for fault in self.events["fault"] if fault["name"] != "calm")
+            self._hold("only a fault keeps cancelled work from stopping",
+                       not it["refusal"] or met_a_fault and "has not stopped" in it["refusal"], it)
             self._hold("cancel stops what it reports", "verify" not in it["what"] or not it["verdict"], it)
             self._hold("verify agrees", not it["verdict"] or it["verdict"]["ok"], it)
 

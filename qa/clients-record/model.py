@@ -13,10 +13,12 @@ Line = tuple[str, int | None, str | None, int]
 
 class Record(NamedTuple):
     """A key's winning line. `content` is its page without the noise, or None for a delete.
-    `redacted_in` is the place in the log of the key's last exact line that won or met a record, or 0."""
+    `redacted_in` is the place in the log of the key's last exact line that won or met a record, or 0.
+    `tokens` are those of the lines that have won since the key's last delete, and that no rollback has undone."""
     at: int
     content: str | None
     redacted_in: int
+    tokens: tuple[int, ...] = ()
     is_quarantined: bool = False
 
 
@@ -38,11 +40,12 @@ def losing(records: Input, lines: list[Line]) -> list[Line]:
 def apply(records: Input, lines: list[Line], redacted_in: int) -> None:
     for url, *_ in losing(records, lines) if redacted_in else []:
         records[url] = records[url]._replace(redacted_in=redacted_in)
-    for url, at, content, _ in lines:
+    for url, at, content, token in lines:
         before = records.get(url, Record(0, None, 0))
         at = before.at if at is None else at
         if at >= before.at:
-            records[url] = Record(at, content, redacted_in or before.redacted_in)
+            tokens = () if content is None else (*before.tokens, token)
+            records[url] = Record(at, content, redacted_in or before.redacted_in, tokens)
 
 
 def live(records: Input) -> dict[str, str]:

@@ -171,8 +171,8 @@ class Writers:
             time.sleep(3 * self.dice.random())
             reply = self.calls.once("POST", "/cancellations", timeout=60, expected=(409,))
         verdict = verifying.result()
-        # A 409 says that they have not stopped yet, as while the storage is silent.
         self.calls.note("cancelled", reply, what=reply.json()["cancelled"] if reply.status == 200 else [],
+                        refusal=reply.body.decode() if reply.status == 409 else None,
                         verdict=verdict.json() if verdict.status == 200 else None)
 
     def deploy(self) -> None:

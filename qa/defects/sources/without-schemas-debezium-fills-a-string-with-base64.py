@@ -30,7 +30,7 @@ def difference(table, settings_of):
     if added.returncode:
         CONNECTORS[table][0].split("=")[0] in added.stderr or broken(table, added.stderr)
     elif stop := sync(store):
-        "offset 0" in stop or broken(table, stop)
+        ("binary column" if table == "shop" else "no schema") in stop or broken(table, stop)
     else:
         df("run", store)
         return "(1,x)" not in (row := df("get", store, "out")) and f"{store} has {row.strip()}"

@@ -1,6 +1,7 @@
 package dev.deltaforge.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.URI;
@@ -31,6 +32,7 @@ class FullHeapIT {
     process.destroyForcibly().waitFor();
   }
 
+  /** The command has these options too, so it would end if its own heap ran out. */
   @ParameterizedTest
   @ValueSource(strings = {"arrays", "buffers"})
   void aRecordIsNamedThoughItsLackOfMemoryEndsTheJvm(String behaviour) throws Exception {
@@ -66,8 +68,8 @@ class FullHeapIT {
     HttpClient http = HttpClient.newHttpClient();
     var page = HttpRequest.newBuilder(URI.create(url + "/v1/tables/seen/rows?limit=1000")).build();
     while (!run.isDone()) {
-      var read = http.sendAsync(page, HttpResponse.BodyHandlers.discarding());
-      CompletableFuture.anyOf(read.exceptionally(starved -> null), run).join();
+      var read = http.send(page, HttpResponse.BodyHandlers.discarding());
+      assertThat(read.statusCode()).isEqualTo(200);
     }
 
     run.join().failed(1, "at key culprit: it exhausted the heap");

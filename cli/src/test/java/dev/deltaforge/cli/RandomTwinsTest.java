@@ -1,6 +1,7 @@
 package dev.deltaforge.cli;
 
 import static dev.deltaforge.cli.Cli.json;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.cli.Twins.Pair;
@@ -9,9 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("seeded")
 class RandomTwinsTest {
   private static final int MOVES = 3;
+  private static final List<String> KEYS = List.of("a", "b", "c", "d", "e", "f");
   private static final String IN_DOUBT = "the line may be late, or of a new record";
 
   private static Path jar;
@@ -38,6 +42,9 @@ class RandomTwinsTest {
 
   private final List<List<Object>> sent = new ArrayList<>();
   private final List<String> docs = new ArrayList<>();
+
+  /** The keys that an accepted snapshot of the docs has lacked. */
+  private final Set<String> lacked = new HashSet<>();
 
   /** The versions that both stores have. */
   private final List<Pair<Long>> versions = new ArrayList<>();
@@ -128,7 +135,7 @@ class RandomTwinsTest {
       case 11, 12 -> twins.both(anyOf("quarantine", "release"), stores, "--input=docs", key(), id);
       case 13, 14, 15 -> deploy();
       case 16 -> twins.both("cancel", stores, "--deployment");
-      case 17 -> twins.both("submit", stores, sent.get(random.nextInt(sent.size())));
+      case 17 -> send(sent.get(random.nextInt(sent.size())));
       case 18 -> twins.assertSinksCatchUp();
       default -> submit();
     }
@@ -147,8 +154,21 @@ class RandomTwinsTest {
       String input = anyOf("docs", "docs", "prices");
       words.addAll(List.of(write("sent/" + id + ".jsonl", input), "--input", input));
     }
-    twins.both("submit", twins.stores(), words);
+    send(words);
     sent.add(words);
+  }
+
+  private void send(List<Object> words) throws IOException {
+    if (twins.both("submit", twins.stores(), words).code() != 0 || !words.contains("--snapshot")) {
+      return;
+    }
+    Path joint = folder.resolve("sent/%s/docs/lines.jsonl".formatted(words.get(1)));
+    Path file = words.contains("docs") ? folder.resolve("sent/" + words.get(1) + ".jsonl") : joint;
+    if (Files.exists(file)) {
+      Set<String> own =
+          Folders.rows(file).stream().map(it -> it.get("id").asText()).collect(toSet());
+      KEYS.stream().filter(key -> !own.contains(key)).forEach(lacked::add);
+    }
   }
 
   private void landAFile() throws IOException {
@@ -186,12 +206,16 @@ class RandomTwinsTest {
     return true;
   }
 
-  /** Both stores must agree, and only a snapshot may leave a line in doubt. */
+  /** Both stores must agree, and only a snapshot that lacked its key may leave a line in doubt. */
   private boolean isInDoubt(Pair<Cli.Result> syncs) {
     Pair<Boolean> doubts = syncs.map(sync -> sync.err().contains(IN_DOUBT));
     assertThat(doubts.moving()).as("a line in doubt").isEqualTo(doubts.staying());
     if (doubts.staying()) {
-      assertThat(sent).as("the batches sent").anyMatch(words -> words.contains("--snapshot"));
+      assertThat(order).isNotEmpty();
+      for (Cli.Result sync : List.of(syncs.staying(), syncs.moving())) {
+        assertThat(sync.err().replaceFirst("(?s).*has deleted the key (\\w+),.*", "$1"))
+            .isIn(lacked);
+      }
     }
     return doubts.staying();
   }
@@ -384,7 +408,7 @@ class RandomTwinsTest {
   }
 
   private String key() {
-    return anyOf("a", "b", "c", "d", "e", "f");
+    return KEYS.get(random.nextInt(KEYS.size()));
   }
 
   private boolean oneIn(int count) {

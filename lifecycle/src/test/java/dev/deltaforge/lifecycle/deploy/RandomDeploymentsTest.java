@@ -255,6 +255,7 @@ class RandomDeploymentsTest {
     try {
       deploy.run();
     } catch (UnfitJobException e) {
+      assertThat(e).hasMessageContaining("Cannot deploy this job: in its input");
       assertThat(trial.process.deployments.seemsToBuild()).as("%s after %s", e, steps).isTrue();
       cancel();
       deploy.run();

@@ -37,6 +37,7 @@ class RandomJsonNoiseTest {
   private final Map<Long, Map<String, Page>> byInputVersion = new HashMap<>();
   private final List<String> steps = new ArrayList<>();
   private final Set<String> deletedSincePublishing = new HashSet<>();
+  private Map<String, Page> published = Map.of();
   private NoisyStore site;
   private Random random;
   private long noise;
@@ -120,16 +121,23 @@ class RandomJsonNoiseTest {
       noise += site.send(mayHaveNoise ? batch : batch.with(Noise.KEPT), lines).noise();
     } catch (SendAgainException e) {
       assertThat(mayHaveNoise).as("%s", steps).isTrue();
-      assertThat(hosts).as("%s", steps).containsAnyElementsOf(deletedSincePublishing);
+      assertThat(hosts).as("%s", steps).anyMatch(this::repeatsADeletedRecord);
       assertThat(e).hasMessageContaining("a delete");
       assertThat(site.send(batch, lines).noise()).isZero();
     }
   }
 
+  private boolean repeatsADeletedRecord(String host) {
+    return deletedSincePublishing.contains(host)
+        && published.containsKey(host)
+        && published.get(host).text.equals(pages.get(host).text);
+  }
+
   private void publish() {
     List<String> table = site.published(mostly() ? Mode.INCREMENTAL : Mode.FULL);
     deletedSincePublishing.clear();
-    byInputVersion.put(site.store.accepted(), Map.copyOf(pages));
+    published = Map.copyOf(pages);
+    byInputVersion.put(site.store.accepted(), published);
     assertThat(table)
         .as("%s", steps)
         .isEqualTo(

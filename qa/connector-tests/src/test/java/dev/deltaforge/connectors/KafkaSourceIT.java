@@ -240,6 +240,31 @@ class KafkaSourceIT {
     assertThat(published()).isEqualTo("a=1 b=2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"REPLAY", "RELOAD"})
+  void anUndoneTombstoneThatHasGoneSinceNeedsTheOperatorsWordOnce(Resume choice) throws Exception {
+    library.publish("loaded", "1");
+    followCompacted(604800000);
+    put(0, "gone", "1");
+    synced(Resume.NONE);
+    long version = library.store.head().number();
+    send(0, "gone", null);
+    assertThat(synced(Resume.NONE)).isEqualTo("loaded=1");
+    kafka.configure(topic, "delete.retention.ms", "100");
+    do {
+      put(0, "a", "1");
+    } while (kafka.firstOffset(topic) < 2);
+    kafka.configure(topic, "delete.retention.ms", "604800000");
+    assertThat(synced(Resume.NONE)).isEqualTo("a=1 loaded=1");
+
+    library.store.rollBack("undo", version, true);
+
+    assertThatThrownBy(() -> synced(choice)).hasMessageContaining("--confirm missing");
+    assertThat(synced(choice, MISSING)).isEqualTo("a=1 gone=1 loaded=1");
+    overwriteUntilCompacted(0, "a", book("a", "2"));
+    assertThat(synced(Resume.NONE)).isEqualTo("a=2 gone=1 loaded=1");
+  }
+
   @Test
   void aRollbackCanSkipWhatItUndid() throws Exception {
     put(0, "a", "1");

@@ -121,12 +121,10 @@ class HdfsStorageIT extends FolderStorageContract {
 
     try (FolderStorage storage = new HdfsStorage("hdfs://mini/" + directory, syncing)) {
       storage.putIfAbsent("coded/ours", new byte[3 << 20]);
+      hdfs.awaitReportsAt(coded + "/ours");
 
       assertThat(storage.secure("coded/theirs")).isFalse();
-      while (!storage.secure("coded/ours")) {
-        // The NameNode hears of the replicas after their writer.
-        Hdfs.pause(10);
-      }
+      assertThat(storage.secure("coded/ours")).isTrue();
     }
     assertThat(files.getErasureCodingPolicy(new org.apache.hadoop.fs.Path(coded, "ours"))).isNull();
   }

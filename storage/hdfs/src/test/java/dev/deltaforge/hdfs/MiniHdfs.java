@@ -1,5 +1,7 @@
 package dev.deltaforge.hdfs;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
@@ -87,14 +89,24 @@ final class MiniHdfs implements AutoCloseable {
 
   /**
    * Waits until the first NameNode has heard of three replicas of a source-of-truth file, which its
-   * writer knows of sooner.
+   * writer knows of sooner. They must all exist already, or else the wait would be for a repair.
    */
   void awaitReports(String path) {
+    if (!Folders.isDerived(path)) {
+      awaitReportsAt("/store/" + path);
+    }
+  }
+
+  void awaitReportsAt(String file) {
     try {
       var client = cluster.getFileSystem(0).getClient();
-      while (!Folders.isDerived(path)
-          && client.getLocatedBlocks("/store/" + path, 0).getLocatedBlocks().stream()
-              .anyMatch(block -> block.getLocations().length < 3)) {
+      for (var block : client.getLocatedBlocks(file, 0).getLocatedBlocks()) {
+        assertThat(cluster.getDataNodes())
+            .filteredOn(node -> node.getFSDataset().isValidBlock(block.getBlock()))
+            .hasSizeGreaterThanOrEqualTo(3);
+      }
+      while (client.getLocatedBlocks(file, 0).getLocatedBlocks().stream()
+          .anyMatch(block -> block.getLocations().length < 3)) {
         Hdfs.pause(5);
       }
     } catch (IOException e) {

@@ -41,6 +41,8 @@ class ParallelismTest {
   private final List<Integer> shardCounts = new ArrayList<>();
   private final AtomicInteger fetchTasks = new AtomicInteger();
   private final AtomicInteger questionsToAll = new AtomicInteger();
+  private int preferredWorkers = PREFERRED_WORKERS;
+  private int allWorkers = ALL;
   private Store store;
   private Runner twoPreferred;
   private JobDriver driver;
@@ -92,6 +94,17 @@ class ParallelismTest {
             "detect changes in pages");
     assertThat(report.tasks().total())
         .isEqualTo(report.stages().stream().mapToInt(RunReport.StageReport::tasks).sum());
+  }
+
+  @Test
+  void aBigRecrawlHasNoShardForAWorkerThatIsAway() {
+    preferredWorkers = ALL;
+    allWorkers = ALL - 1;
+
+    recrawl(PAGES);
+
+    assertThat(shardCounts).containsExactly(ALL, ALL - 1);
+    assertThat(fetchTasks).as("the pairs have only compared").hasValue(1);
   }
 
   @Test
@@ -163,7 +176,7 @@ class ParallelismTest {
 
     @Override
     public int shards(long inputBytes, int partitions) {
-      return PREFERRED_WORKERS;
+      return preferredWorkers;
     }
 
     @Override
@@ -177,7 +190,7 @@ class ParallelismTest {
           this,
           any -> {
             questionsToAll.incrementAndGet();
-            return ALL;
+            return allWorkers;
           });
     }
 
