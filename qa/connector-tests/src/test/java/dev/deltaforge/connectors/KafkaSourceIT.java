@@ -240,11 +240,11 @@ class KafkaSourceIT {
     assertThat(published()).isEqualTo("a=1 b=2");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"REPLAY", "RELOAD"})
-  void anUndoneTombstoneThatHasGoneSinceNeedsTheOperatorsWordOnce(Resume choice) throws Exception {
+  @Test
+  void anUndoneTombstoneThatHasGoneSinceNeedsTheOperatorsWordOnce() throws Exception {
     library.publish("loaded", "1");
     followCompacted(604800000);
+    declareRetention(604800000);
     put(0, "gone", "1");
     synced(Resume.NONE);
     long version = library.store.head().number();
@@ -259,8 +259,9 @@ class KafkaSourceIT {
 
     library.store.rollBack("undo", version, true);
 
-    assertThatThrownBy(() -> synced(choice)).hasMessageContaining("--confirm missing");
-    assertThat(synced(choice, MISSING)).isEqualTo("a=1 gone=1 loaded=1");
+    assertThatThrownBy(() -> synced(Resume.REPLAY)).hasMessageContaining("tombstones of 1 keys");
+    reloadAsksAboutKeys();
+    assertThat(synced(Resume.RELOAD, MISSING, OVERWRITE)).isEqualTo("a=1 gone=1 loaded=1");
     overwriteUntilCompacted(0, "a", book("a", "2"));
     assertThat(synced(Resume.NONE)).isEqualTo("a=2 gone=1 loaded=1");
   }
