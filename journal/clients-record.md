@@ -79,8 +79,8 @@ Every run is listed. Seeds 1 and 2 had 8 cores of a machine whose load was 50 to
   With seed 3 it took 18 s. Reading the S3 client found [one way to stall for good](bugs/one-error-closes-the-s3-client-for-good.md), but that stall ended by itself, so its cause stays unknown.
 - **The last two runs of seed 2 had only some of the faults,** for lack of time. On HDFS they lacked a dead leader, a frozen worker or NameNode, a leader without workers, empty disks and the loss of all power. On S3 they lacked a dead worker and a frozen leader.
 - **Seed 3 only tried the added clients and faults,** with a lost zone, and a dead leader or the loss of all power. Runs before it had no exact lines, poison, pins, backups or cancellations.
-- **Noise can stand for a fetch that a rollback has undone,** presumably if it was judged before that rollback took effect. Our first check of exact lines forbade that, and 41 records failed it, all for that reason. The tables were right, and the guide allows an earlier fetch. So only an exact line redacts, and a rollback does not.
-- **`cancel` answers 409 if the work has not stopped after 30 s,** as it did while the bucket was silent. The record now expects that.
+- **Noise can stand for a fetch that a rollback has undone,** presumably if it was judged before that rollback took effect. Our first check of exact lines forbade that, and 41 records failed it, all for that reason. The tables were right, and the guide allows an earlier fetch. So only an exact line redacts, and a rollback does not. That was [a bug](bugs/noise-brings-back-a-removed-record.md), and the check is [strict again](second-reading.md).
+- **`cancel` answers 409 if the work has not stopped after 30 s,** as it did while the bucket was silent. The record allows that only during a fault.
 - **The first two runs kept all versions,** and so missed clean-up.
 - **Hiding an arbitrary batch was a poor proof.** Twice no check noticed, as a small batch may be all noise, or be undone. With a large batch that ends a version, 85 and 1,134 checks fail in those records.
 

@@ -681,3 +681,19 @@ Stack samples showed the backup in `InventoryCheck.inOlderTables`, reading the s
 We suspect that the leader forgets the deaths once it has blamed the record, and then waits 15 s instead of 60 for the workers' restart. That is neither confirmed nor mended.
 
 The other campaigns of `long-run` have no run on this release's last code.
+
+## After the work on speed
+
+All had seed 1, and five cores, but for `pairs`, which had two. The first four ran two at a time, which starved them, so they have few faults.
+
+| campaign | build | minutes | faults | versions | longest wait for one, s | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `local-noisy` | `0d5408279` | 8 | 13 | 1,453 | 61 | every promise held, but it never came to flipped state |
+| `noisy` | `0d5408279` | 6 | 8 | 214 | 67 | every promise held |
+| `worker-links` | `0d5408279` | 6 | 26 | 254 | 26 | every promise held |
+| `local-blobs` | `0d5408279` | 4 | 22 | 946 | 14 | every promise held |
+| `local-noisy`, with the cores to itself | `443e3e9a0` | 8 | 32 | 3,566 | 26 | every promise held |
+| `pairs` | `443e3e9a0` | 6 | 51 | 990 | 8 | every promise held |
+
+The last `local-noisy` has the seed whose backup never ended. It met flipped state and a full run that repaired it, and restored 12 backups. It published about 7 versions a second, where the failed run had 18.
+Two tries came before these. The first met [a bug of the harness](bugs/a-campaign-waited-for-a-server-whose-worker-it-had-killed.md), and the second was ended before its first fault, as it shared a folder with the first.
