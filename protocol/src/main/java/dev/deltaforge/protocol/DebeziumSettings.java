@@ -24,7 +24,7 @@ public final class DebeziumSettings {
   private static final Pattern CHECKED =
       Pattern.compile(
           "connector\\.class|skipped\\.operations|snapshot\\.mode|errors\\.tolerance"
-              + "|include\\.unknown\\.datatypes|binary\\.handling\\.mode"
+              + "|include\\.unknown\\.datatypes|(binary|decimal)\\.handling\\.mode|time\\.precision\\.mode"
               + "|event\\.(converting|processing)\\.failure\\.handling\\.mode"
               + "|value\\.converter(\\.replace\\.null\\.with\\.default|\\.schemas\\.enable)?"
               + "|transforms(\\..+\\.type)?");

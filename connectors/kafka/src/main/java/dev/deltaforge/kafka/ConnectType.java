@@ -257,6 +257,13 @@ record ConnectType(
       throw new DoubtException(
           "has a binary column for a field that is no byte[]",
           "Declare the field as a byte[]. For a type that Debezium does not know, that has the value's text in UTF-8");
+    } else if (settings.roundsDecimals()
+        && shape == Shape.Scalar.DECIMAL
+        && type.matches("double|float64")) {
+      throw new DoubtException(
+          "has a double for a decimal field, which may have lost digits",
+          "Declare the field as a double, or give the connector decimal.handling.mode=precise. Then "
+              + KafkaErrors.START_FROM_TABLE);
     }
     return switch (name) {
       case "org.apache.kafka.connect.data.Decimal" ->

@@ -4,6 +4,7 @@ import static dev.deltaforge.kafka.KafkaProvider.choice;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.DebeziumSettings;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -24,6 +25,7 @@ import java.util.Set;
  * @param absentColumns those that are null wherever an event lacks them
  * @param snapshots the names of the later snapshots that leave no deleted rows in the input
  * @param alterations the messages at which columns have changed, but not their values
+ * @param roundsDecimals whether the connector sends decimals as doubles
  */
 record ConnectorSettings(
     String binaryMode,
@@ -31,7 +33,8 @@ record ConnectorSettings(
     Optional<ZoneId> timeZone,
     List<String> absentColumns,
     List<String> snapshots,
-    List<String> alterations) {
+    List<String> alterations,
+    boolean roundsDecimals) {
   static final String BINARY = "binary.handling.mode";
   static final String TIME_UNIT = "time.unit";
   static final String TIME_ZONE = "time.zone";
@@ -52,7 +55,12 @@ record ConnectorSettings(
         Optional.ofNullable(zone).map(ConnectorSettings::zoneOf),
         listOf(options.get(ABSENT)),
         listOf(options.get(SNAPSHOTS)),
-        listOf(options.get(ALTERED)));
+        listOf(options.get(ALTERED)),
+        isDebezium
+            && "double"
+                .equalsIgnoreCase(
+                    DebeziumSettings.in(options.get(DebeziumSettings.OPTION))
+                        .get("decimal.handling.mode")));
   }
 
   /** A key without a schema may be a plain record's, whose bytes are in Base64. */
@@ -60,7 +68,7 @@ record ConnectorSettings(
     return key.type().isKnown() || !binaryMode.isEmpty()
         ? this
         : new ConnectorSettings(
-            "base64", timeUnit, timeZone, absentColumns, snapshots, alterations);
+            "base64", timeUnit, timeZone, absentColumns, snapshots, alterations, roundsDecimals);
   }
 
   /** Returns the instant of a timestamp without a zone, which Debezium sends as if it were UTC. */

@@ -30,6 +30,15 @@ final class RequiredSettings {
               "always",
               "when_needed"),
           new Rule(
+              "time.precision.mode",
+              "adaptive",
+              "times are cut to milliseconds",
+              "adaptive_time_microseconds",
+              "adaptive",
+              "isostring",
+              "microseconds",
+              "nanoseconds"),
+          new Rule(
               "value.converter",
               "",
               "the worker's converter counts, with settings of its own",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.protocol.DebeziumSettings;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -89,6 +90,29 @@ class MessageConverterTest {
         .hasMessageContaining("binary.handling.mode");
     converter = converter(Map.of("format", "debezium", "binary.handling.mode", mode));
     assertThat(typed("hash", "'type':'string'", "'" + text + "'")).endsWith("'hash':'+/8='}");
+  }
+
+  @Test
+  void aDoubleThatMayBeARoundedDecimalFillsNoDecimal() {
+    assertThat(typed("price", "'type':'double'", "0.29")).endsWith(":0.29}");
+    String rounding =
+        RequiredSettingsTest.SOUND.replace("{", "{\"decimal.handling.mode\": \"double\",");
+    Input<Item> input = Input.of("items", Item.class, "id");
+    converter =
+        new MessageConverter(
+            input,
+            input.shape(),
+            MessageFormat.of(
+                Map.of(
+                    "format",
+                    "debezium",
+                    "absent",
+                    "text,tags,hash",
+                    "settings",
+                    DebeziumSettings.optionFor(rounding))));
+    assertThat(typed("price", "'type':'int64'", "29")).endsWith(":29}");
+    assertThatThrownBy(() -> typed("price", "'type':'double'", "0.29"))
+        .hasMessageContaining("decimal.handling.mode=precise");
   }
 
   @Test
