@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IcebergSinkIT extends SinkContract<IcebergCatalog> {
   private static final int MESSAGES_UNTIL_A_RELOAD_HAS_BEGUN = 6;
@@ -110,6 +111,30 @@ class IcebergSinkIT extends SinkContract<IcebergCatalog> {
 
     assertThat(tags("books")).as("v1 has no such column").containsExactly(1L, 3L);
     assertThat(server.table(name + "books").snapshots()).hasSize(2);
+  }
+
+  /** The column is replaced by hand, as 0.4.0 did for a new type. */
+  @Test
+  @ExpectedToFail(
+      value = "pyiceberg binds a tag's filter to the newest schema",
+      withExceptions = AssertionError.class)
+  void aUsersTagWhoseColumnWasReplacedEarlierCanBeFiltered() throws Exception {
+    add();
+    library.deploy(
+        "sized",
+        (pipeline, books) ->
+            pipeline.output("books", books.map(Sized.class, SinkContract::sized), "id"));
+    library.publish("a", "red");
+    sync(false);
+    var books = server.table(name + "books");
+    var tagged = books.schema().findField("size");
+    books.manageSnapshots().createTag("audit", books.currentSnapshot().snapshotId()).commit();
+    books.updateSchema().deleteColumn("size").addColumn("size", Types.StringType.get()).commit();
+
+    publishSizeAsText();
+    sync(true);
+    assertThat(server.table(name + "books").schema().findField("size").fieldId())
+        .isEqualTo(tagged.fieldId());
   }
 
   @ParameterizedTest

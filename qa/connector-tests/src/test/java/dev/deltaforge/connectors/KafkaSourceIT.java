@@ -681,6 +681,21 @@ class KafkaSourceIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a cutover does not ask the sources",
+      withExceptions = AssertionError.class)
+  void noCutoverPublishesAFieldThatATablesEarlierEventsDidNotFill() throws Exception {
+    library.deployBooksOf("String id");
+    add(Map.of("format", "debezium"));
+    send(0, "a", INSERT.formatted(book("a", "1")));
+    synced(Resume.NONE);
+
+    library.deployBooksOf("String id, java.util.Optional<String> text");
+    stops("[text]");
+    assertThat(library.service.buildDeployment(status -> {})).as("the cutover").isEmpty();
+  }
+
+  @Test
   void aTablesEventsFillNoOrderedInput() {
     library.deploy(Input.of("books", Library.Book.class, "id").orderedBy("seen"));
     add(Map.of("format", "debezium"));
