@@ -10,6 +10,7 @@ import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.ConsumerStatus;
 import dev.deltaforge.protocol.Hold;
+import dev.deltaforge.server.http.RequestLimiter;
 import dev.deltaforge.server.schedule.Signal;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Daemons;
@@ -100,9 +101,13 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
     awaitAfter(number, most, BACKGROUND_POLL);
   }
 
-  /** As {@link #awaitAfter}, for a client that waits. */
-  void pollAfter(long number, Duration most) throws InterruptedException {
-    awaitAfter(number, most, poll);
+  /** As {@link #awaitAfter}, for a client. It needs one of the turns only if it has to wait. */
+  void pollAfter(long number, Duration most, RequestLimiter turns) throws InterruptedException {
+    if (unconfirmedVersion.get() <= number) {
+      try (RequestLimiter.Permit permit = turns.enter()) {
+        awaitAfter(number, most, poll);
+      }
+    }
   }
 
   private void awaitAfter(long number, Duration most, Duration every) throws InterruptedException {

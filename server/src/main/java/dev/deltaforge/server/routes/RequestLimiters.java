@@ -14,6 +14,8 @@ import java.util.function.IntUnaryOperator;
  * @param downloads long streamed responses, each of which holds memory until its client has read it
  * @param openStreams requests that are in, or wait for, one of those two
  * @param waits requests that only sleep until a run ends or a version appears
+ * @param polls those of the waits that are for a version. Followers never leave, so they must leave
+ *     slots to the others
  * @param adminTasks explanations, verifications, exports and clean-ups
  * @param checks requests that need no storage, and must be answered however busy the rest is
  * @param pages the heap that the reads' pages of rows hold
@@ -26,6 +28,7 @@ public record RequestLimiters(
     RequestLimiter downloads,
     RequestLimiter openStreams,
     RequestLimiter waits,
+    RequestLimiter polls,
     RequestLimiter adminTasks,
     RequestLimiter checks,
     PageMemory pages) {
@@ -36,6 +39,8 @@ public record RequestLimiters(
 
   /** For the listener's own work, and for refusals. */
   private static final int SPARE_THREADS = 32;
+
+  private static final int MOST_WAITS_KEPT_FREE = 64;
 
   public static RequestLimiters forCores(int cores) {
     return of(cores, ThreadLimit.forRequests());
@@ -50,6 +55,8 @@ public record RequestLimiters(
     int downloads = (int) Math.min(256, Math.max(4L * cores, fitting));
     int reads = 16 * cores + 32;
     int deep = Math.min(reads, fit.applyAsInt(2048)) / 4;
+    int waits = fit.applyAsInt(2048);
+    int polls = waits - Math.min(waits / 4, MOST_WAITS_KEPT_FREE);
     Duration readsWait = Duration.ofSeconds(3);
     return new RequestLimiters(
         new RequestLimiter("uploads", 2048, fit.applyAsInt(2048), Duration.ZERO),
@@ -58,7 +65,8 @@ public record RequestLimiters(
         new RequestLimiter("streams", 4 * cores, fit.applyAsInt(256), Duration.ofSeconds(30)),
         new RequestLimiter("downloads", downloads, fit.applyAsInt(512), Duration.ofSeconds(30)),
         new RequestLimiter("open streams", 1024, fit.applyAsInt(1024), Duration.ZERO),
-        new RequestLimiter("waits", 2048, fit.applyAsInt(2048), Duration.ZERO),
+        new RequestLimiter("waits", waits, waits, Duration.ZERO),
+        new RequestLimiter("waits for a version", polls, polls, Duration.ZERO),
         new RequestLimiter("admin tasks", 8, fit.applyAsInt(256), Duration.ofSeconds(30)),
         new RequestLimiter("checks", 256, fit.applyAsInt(256), Duration.ZERO),
         new PageMemory(heap, reads, readsWait));

@@ -17,6 +17,7 @@ import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.http.AccessRole;
 import dev.deltaforge.server.http.DeferredBody;
 import dev.deltaforge.server.http.ProcessHeader;
+import dev.deltaforge.server.http.RequestLimiter;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.server.metrics.ConsumerGauges;
@@ -126,7 +127,7 @@ public final class StatusRoutes {
         new Route(GET, "/healthz", ANYONE, limiters.checks(), this::health),
         new StoreCheckRoute(head, this::health).route(),
         new Route(GET, "/metrics", READ, limiters.reads(), this::scrape),
-        new Route(GET, "/v1/status", READ, limiters.waits(), this::status),
+        new Route(GET, "/v1/status", READ, limiters.waits(), it -> status(it, limiters.polls())),
         new Route(GET, "/v1/activity", READ, limiters.waits(), this::activity));
   }
 
@@ -135,10 +136,11 @@ public final class StatusRoutes {
     DeferredBody.send(request, ContentType.JSON, WIRE.write(new Health("ok", election.leads())));
   }
 
-  private void status(Context request) throws IOException, InterruptedException {
+  private void status(Context request, RequestLimiter polls)
+      throws IOException, InterruptedException {
     OptionalLong after = new RequestParameters(request).number("after");
     if (after.isPresent()) {
-      head.pollAfter(after.getAsLong(), LONGEST_WAIT);
+      head.pollAfter(after.getAsLong(), LONGEST_WAIT, polls);
     }
     HeadReader.Position position = head.position();
     Version version = position.version();
