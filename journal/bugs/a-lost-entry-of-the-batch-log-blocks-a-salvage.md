@@ -13,8 +13,8 @@
 | Start at the entry after the last hole | The readable pending batches before it would be lost |
 | Have `repair --give-up` write such an entry for good | The store would go on without a confirmed batch, and with a gap in its ids |
 
-**What stays.** A producer that repeats a published batch of a lost entry has it counted again, since nothing has its id. A store whose last entry is lost is salvaged but not sealed, as that entry may have been another takeover's seal.
+**What stays.** [A repeat of a published batch](a-repeat-of-a-lost-entrys-batch-counts-again.md) counts again if no version has its id. A store whose last entry is lost is salvaged but not sealed, as that entry may have been another takeover's seal.
 
-**Test.** `SalvageStepsTest.aSalvageGetsPastALostEntryOfTheBatchLog`, and the five tests after it.
+**Test.** `SalvageStepsTest.aSalvageGetsPastALostEntryOfTheBatchLog`, and the tests after it.
 
 **Cost.** None outside a salvage.

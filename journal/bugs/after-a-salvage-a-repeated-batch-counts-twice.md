@@ -17,4 +17,4 @@
 
 **Test.** `SalvageStepsTest.aRepeatOfABatchAmongTheRecordsCountsOnce`, and `withoutTheStepsItIsAccepted`.
 
-**Cost.** One more step. Batches whose ids the old store has lost still count again.
+**Cost.** One more step. Batches [whose ids the old store has lost](a-repeat-of-a-lost-entrys-batch-counts-again.md) may still count again.

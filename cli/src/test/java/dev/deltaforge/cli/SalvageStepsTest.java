@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A salvage of a store whose sources and deployments have moved on since its backup. */
 class SalvageStepsTest extends SourceCase {
@@ -367,6 +368,47 @@ class SalvageStepsTest extends SourceCase {
   }
 
   @Test
+  void aRepeatOfAPublishedBatchInItCountsOnce() throws IOException {
+    assertThat(salvageWithoutTheEntryOfFirst(false)).isEmpty();
+
+    run("submit", restored, file("b=1"), "--id=first").failed(2, "that batch stands");
+
+    assertThat(published(restored)).isEqualTo("a=1 b=2");
+  }
+
+  @Test
+  void aStepWarnsOfARepeatIfNoVersionHasItsId() throws IOException {
+    assertThat(salvageWithoutTheEntryOfFirst(true))
+        .singleElement()
+        .asString()
+        .contains("repeat no batch", "from input version 2 to 2");
+  }
+
+  @Test
+  @ExpectedToFail(value = "no file has that id", withExceptions = AssertionError.class)
+  void aRepeatCountsOnceEvenThen() throws IOException {
+    salvageWithoutTheEntryOfFirst(true);
+
+    run("submit", restored, file("b=1"), "--id=first");
+
+    assertThat(published(restored)).isEqualTo("a=1 b=2");
+  }
+
+  private List<String> salvageWithoutTheEntryOfFirst(boolean losesItsVersion) throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    json("submit", store, file("b=1"), "--id=first");
+    Path entry = lastEntry();
+    json("run", store);
+    publish(store, "b=2");
+    if (losesItsVersion) {
+      json("clean", store, "--keep", 1, "--keep-for", 0);
+    }
+    Files.write(entry, new byte[0]);
+    return follow(salvageSteps(), task -> {});
+  }
+
+  @Test
   void aPendingBatchInItIsAskedForInItsPlace() throws IOException {
     take("1.jsonl", "a=1");
     json("backup", store, backup);
@@ -432,7 +474,10 @@ class SalvageStepsTest extends SourceCase {
     JsonNode report = json("restore", backup, restored, "--catch-up-from", store, "--salvage", out);
     json("restore", backup, restored, "--no-catch-up");
 
-    assertThat(follow(report.at("/resend/steps"), task -> {})).hasSize(1);
+    assertThat(follow(report.at("/resend/steps"), task -> {}))
+        .satisfiesExactly(
+            task -> assertThat(task).contains("batch 4"),
+            task -> assertThat(task).contains("further batches", "above 4"));
     assertThat(synced(restored)).isEqualTo("a=1 b=1 c=1");
   }
 

@@ -49,6 +49,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -179,13 +180,16 @@ public record Salvage(Store old, Store restored, Path folder) {
         new OvertakenSources(
             old, restored, positions, records, batches, covered, hasUnnamed, logged);
     long lastCovered = covered;
-    spendIds(
-        sources.ofProducers(
-            receipts.stream()
-                .filter(it -> it.number() <= lastCovered || !toSend.containsKey(it.number()))
-                .filter(it -> !it.content().equals(SourceMove.ALONE) && !it.holdsOnlyPlace())
-                .toList()),
-        steps);
+    List<Receipt> settled =
+        Stream.concat(
+                LongStream.rangeClosed(
+                        restored.accepted() + 1, Math.min(covered, restored.accepted() + unnamed))
+                    .mapToObj(number -> Receipt.inPlaceOf("", number)),
+                receipts.stream())
+            .filter(it -> it.number() <= lastCovered || !toSend.containsKey(it.number()))
+            .filter(it -> !it.content().equals(SourceMove.ALONE))
+            .toList();
+    spendIds(sources.ofProducers(withLostIds(settled, steps)), steps);
     if (!records.isEmpty() && batches.higherKey(covered) != null && hasChecks()) {
       // So they judge the later batches by the old store's tables, and not by the backup's.
       steps.run(false);
@@ -207,6 +211,11 @@ public record Salvage(Store old, Store restored, Path folder) {
           it -> steps.operation(own, numbered.getKey(), new Quarantines(old, it)),
           () -> steps.batch(batch));
     }
+    if (old.history().hasLostLastEntry()) {
+      steps.task(
+          "The last entry of the old store's log is lost, and may have had further batches. Repeat every one whose receipt had an input version above %d."
+              .formatted(old.accepted()));
+    }
     sources.settle(steps);
     steps.run(records.isEmpty() && needsVersionWithoutBatches());
     batches.keySet().removeIf(it -> toSend.get(it).holdsOnlyPlace());
@@ -216,6 +225,29 @@ public record Salvage(Store old, Store restored, Path folder) {
       storage.putIfAbsent(REPORT, Json.WIRE.write(report));
     }
     return report;
+  }
+
+  /** A version lists its batches' ids, unless they are many. Leaves out those that none has. */
+  private List<Receipt> withLostIds(List<Receipt> receipts, ResendSteps steps) {
+    List<Long> lost =
+        receipts.stream().filter(Receipt::holdsOnlyPlace).map(Receipt::number).toList();
+    if (lost.isEmpty()) {
+      return receipts;
+    }
+    Map<Long, String> ids =
+        Damage.unlessDamaged(() -> old.history().idsInVersionsAfter(lost.get(0) - 1))
+            .orElse(Map.of());
+    var unknown =
+        lost.stream().filter(it -> !ids.containsKey(it)).mapToLong(it -> it).summaryStatistics();
+    if (unknown.getCount() > 0) {
+      steps.task(
+          "Have the producers repeat no batch that they sent to the old store, unless a step asks for it. The ids of %,d, from input version %d to %d, are lost, so a repeat would count again and undo later batches."
+              .formatted(unknown.getCount(), unknown.getMin(), unknown.getMax()));
+    }
+    return Stream.concat(
+            receipts.stream().filter(it -> !it.holdsOnlyPlace()),
+            lost.stream().filter(ids::containsKey).map(it -> Receipt.inPlaceOf(ids.get(it), it)))
+        .toList();
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.FolderCopier;
@@ -9,10 +10,12 @@ import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +83,30 @@ public final class BatchLogComparison {
 
   public boolean hasLostEntries() {
     return !logs.batches().lostSlots().isEmpty();
+  }
+
+  /** Returns whether the last entry is lost, so that nothing says how many batches it had. */
+  public boolean hasLostLastEntry() {
+    return logs.batches().lostSlots().contains(logs.batches().entries().lastKey());
+  }
+
+  /** Returns by number the later batches' ids that kept and readable versions list. */
+  public Map<Long, String> idsInVersionsAfter(long inputVersion) {
+    Map<Long, String> ids = new HashMap<>();
+    long oldest = store.kept().oldest();
+    for (long at = store.head().number(); at >= oldest; at = store.numberBefore(at)) {
+      long number = at;
+      Version version = Damage.unlessDamaged(() -> store.version(number)).orElse(null);
+      if (version != null && version.inputVersion() <= inputVersion) {
+        break;
+      } else if (version != null && version.batchIds() != null) {
+        long place = version.inputVersionBefore();
+        for (String id : version.batchIds()) {
+          ids.put(++place, id);
+        }
+      }
+    }
+    return ids;
   }
 
   /** Returns the batches whose entries clean-up has left, if they are readable, oldest first. */

@@ -217,7 +217,16 @@ public final class Upload implements AutoCloseable {
     Receipt receipt = offer(batch);
     boolean own = receipt.upload().equals(folder);
     workspace.mayBeNamed(own);
-    if (!receipt.content().equals(batch.content()) || !receipt.input().equals(batch.input())) {
+    if (receipt.holdsOnlyPlace()) {
+      throw new BatchRefusedException(
+          ErrorCode.ID_REUSED,
+          """
+          Batch '%s' was accepted by a store that this one replaces, and has been salvaged. Its \
+          receipt is lost, so the two cannot be compared. Nothing changed. If this is a repeat, \
+          that batch stands: do not send it under another id."""
+              .formatted(batch.id()));
+    } else if (!receipt.content().equals(batch.content())
+        || !receipt.input().equals(batch.input())) {
       throw new BatchRefusedException(
           ErrorCode.ID_REUSED,
           """

@@ -92,7 +92,7 @@ public record BatchEntry(
   BatchEntry nextWithLostBatches(long after, long upTo) {
     List<Receipt> lost =
         LongStream.rangeClosed(after + 1, upTo)
-            .mapToObj(number -> new Receipt("?" + number, number, "", Receipt.LOST, ""))
+            .mapToObj(number -> Receipt.inPlaceOf("?" + number, number))
             .toList();
     return new BatchEntry(
         upTo, lost, 0, 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), 0, 0, positions, Map.of(),
@@ -228,6 +228,11 @@ public record BatchEntry(
    */
   public record Receipt(String id, long number, String input, String content, String upload) {
     private static final String LOST = "lost-entry";
+
+    /** Returns one for a batch of which no more than this is known. */
+    public static Receipt inPlaceOf(String id, long number) {
+      return new Receipt(id, number, "", LOST, "");
+    }
 
     /** Returns whether it only holds the place of a batch whose entry is lost. */
     public boolean holdsOnlyPlace() {
