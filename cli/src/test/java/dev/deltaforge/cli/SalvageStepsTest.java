@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -313,6 +315,37 @@ class SalvageStepsTest extends SourceCase {
     json("submit", store, file("a=1"));
     loseUploads();
     json("submit", store, deletes("d"));
+    JsonNode steps = salvageSteps();
+
+    ((ArrayNode) steps).remove(steps.size() - 1);
+    follow(steps, task -> {});
+
+    run("run", restored).failed(1, "would shrink from 4 rows to 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theChecksKnowTheRowsThatTheRecordsLack(boolean hasTheirBatch) throws IOException {
+    Path checked = folder.resolve("checked.jar");
+    Jars.checkedSizes(checked, Shop.PLAIN);
+    json("deploy", store, "--jar", checked);
+    take("1.jsonl", "a=1 b=1");
+    json("backup", store, backup);
+    json("submit", store, file("c=1 d=1"));
+    Map<Path, byte[]> uploads = new HashMap<>();
+    for (Path upload : Folders.files(store.resolve("uploads"))) {
+      uploads.put(upload, Files.readAllBytes(upload));
+    }
+    json("run", store);
+    if (hasTheirBatch) {
+      // A server would have left them for its next clean-up.
+      for (var upload : uploads.entrySet()) {
+        Files.createDirectories(upload.getKey().getParent());
+        Files.write(upload.getKey(), upload.getValue());
+      }
+      json("submit", store, deletes("ab"));
+    }
+    Folders.damage(store.resolve("input"));
     JsonNode steps = salvageSteps();
 
     ((ArrayNode) steps).remove(steps.size() - 1);

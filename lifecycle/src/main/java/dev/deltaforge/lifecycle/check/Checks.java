@@ -58,12 +58,19 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
   /** The largest recent sizes of a salvaged store's tables, which count after so many batches. */
   record Salvaged(long after, Map<String, Long> largest) {}
 
-  /** Has the losses that add up in an old store's state go on doing so in the restored store. */
-  public static void salvage(State old, Store restored) {
+  /**
+   * Has the losses that add up in an old store's state go on doing so in the restored store.
+   *
+   * @param published that store's newest tables, whose sizes no note has yet
+   */
+  public static void salvage(State old, List<Table> published, Store restored) {
     Map<String, Long> largest = new HashMap<>();
     PASSED
         .readFrom(old)
         .ifPresent(it -> it.sizes.forEach((name, sizes) -> largest.put(name, sizes.largest())));
+    for (Table table : published) {
+      largest.computeIfPresent(table.name(), (name, rows) -> Math.max(rows, table.digest().rows()));
+    }
     restored.storage().deleteForReuse(SALVAGED);
     if (!largest.isEmpty()) {
       byte[] json = SavedJson.write(new Salvaged(restored.accepted(), largest));

@@ -61,6 +61,20 @@ record OvertakenSources(
         .toList();
   }
 
+  /**
+   * Returns whether a source's batches beyond the records lie on both sides of this input version.
+   * A version that ended there would record a point that it has not reached.
+   */
+  boolean areDividedAt(long number) {
+    var before = batches.subMap(covered, false, number, true).values();
+    var after = batches.tailMap(number, false).values();
+    return all().keySet().stream()
+        .anyMatch(
+            name ->
+                before.stream().anyMatch(it -> isOf(name, it))
+                    && after.stream().anyMatch(it -> isOf(name, it)));
+  }
+
   void settle(ResendSteps steps) {
     all()
         .forEach(

@@ -28,6 +28,8 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePosition;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.text.RowJson;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -151,7 +153,8 @@ public record Salvage(Store old, Store restored, Path folder) {
     receipts.forEach(it -> toSend.put(it.number(), it));
     Optional<Base> base =
         Damage.unlessDamaged(() -> base(toSend, old.head().number()).orElse(null));
-    base.ifPresent(it -> passOnWhatNoBatchBrings(it.state));
+    Optional<Version> head = Damage.unlessDamaged(old::head);
+    base.ifPresent(it -> passOnWhatNoBatchBrings(it, head));
     long covered =
         base.filter(it -> writeRecords(it.state, records, steps)).map(Base::upTo).orElse(0L);
     boolean hasUnnamed = unnamed > 0 && restored.accepted() + unnamed > covered;
@@ -190,11 +193,15 @@ public record Salvage(Store old, Store restored, Path folder) {
             .filter(it -> !it.content().equals(SourceMove.ALONE))
             .toList();
     spendIds(sources.ofProducers(withLostIds(settled, steps)), steps);
-    if (!records.isEmpty() && batches.higherKey(covered) != null && hasChecks()) {
-      // So they judge the later batches by the old store's tables, and not by the backup's.
-      steps.run(false);
-    }
+    long published = Math.max(covered, head.map(Version::inputVersion).orElse(0L));
+    Long firstPending = batches.higherKey(sources.areDividedAt(published) ? covered : published);
     for (var numbered : batches.tailMap(covered, false).entrySet()) {
+      if (numbered.getKey().equals(firstPending)
+          && (!records.isEmpty() || batches.lowerKey(firstPending) != null)
+          && hasChecks()) {
+        // So they judge the later batches by the old store's tables, and not by the backup's.
+        steps.run(false);
+      }
       Lacking batch = numbered.getValue();
       if (toSend.get(numbered.getKey()).holdsOnlyPlace()) {
         steps.task(
@@ -268,11 +275,14 @@ public record Salvage(Store old, Store restored, Path folder) {
     steps.endOfRecords(input.get(), folder.resolve(NO_LINES), id);
   }
 
-  private void passOnWhatNoBatchBrings(State state) {
-    Checks.salvage(state, restored);
+  private void passOnWhatNoBatchBrings(Base base, Optional<Version> head) {
+    // A base beyond the newest version is that of a pending rollback.
+    List<Table> published =
+        head.filter(it -> base.upTo <= it.inputVersion()).map(Version::tables).orElse(List.of());
+    Checks.salvage(base.state, published, restored);
     if (old.partitions() == restored.partitions()) {
       Damage.unlessDamaged(() -> Jobs.current(old))
-          .ifPresent(job -> SavedAnswers.salvage(old, state, job, restored));
+          .ifPresent(job -> SavedAnswers.salvage(old, base.state, job, restored));
     }
   }
 
