@@ -95,6 +95,18 @@ With one batch hidden from the model, 30 checks fail on HDFS and 20 on S3.
 - **A slow worker held up versions on HDFS for 21 s, until a cancellation.** A full run had been asked for, and was still checking the files of older versions. We do not know how long that would have taken. The answer to `cancel` named only the verification, and the log says that the check was abandoned.
 - **Exact lines make rival uploads of the same keys fail with 503.** With an exact batch every 5 s or so, that met about one batch in nine. The answer asks for `DeltaForge-Whole-Lines`, which our own clients send with a retry. These clients do not, and one was refused 74 times in 31 s, while versions were held up.
 
+### With the stricter checks
+
+These had `443e3e9a0`, seed 1, some of the faults, and [the checks that were made strict again](second-reading.md). They shared seven cores with each other, a build and at last a third cluster.
+
+| storage | faults | batches | versions | kept records compared | lost or wrong | slowest twelve batches |
+| --- | --- | --- | --- | --- | --- | --- |
+| HDFS | 10 | 1,933 | 511 | 89,410 | 0 | 121 s, after all power failed, while the third cluster started |
+| S3 | 6 | 1,263 | 83 | 46,606 | 0 | **194 s, with the leader split off** |
+
+- **That leader had no application on Spark yet,** and a build and a full run then needed one. Each try to reach the masters took over a minute, so no run failed, and `ExecutorWatchdog` is asked only once an application exists. Another server took over after 187 s, when a challenge went unanswered. This is open.
+- **The new check of `cancel` failed once on S3, by its own mistake.** The 409 came while the bucket was silent, but that fault's time began only at its end. A fault now begins before it strikes. With that time put into the same record, all checks hold.
+
 ## What reading found
 
 - **A small change that fanned out killed two of three workers,** which copied all their output into the heap to push it. No random load had such a record.

@@ -85,7 +85,7 @@ def main(product: str, storage: str, seed: str, *names: str) -> None:
 
     faults = Faults(cluster, int(seed))
     for name in names or [it for it in NAMES if ("bucket" if storage == "hdfs" else "namenode") not in it]:
-        strike = getattr(faults, name)()
+        strike, struck = getattr(faults, name)(), time.monotonic()
         victims, began, accepted = next(strike), time.monotonic(), writers.newest_accepted
         goes_on = publishes(calls, readers, accepted + MORE_BATCHES)
         took = round(time.monotonic() - began, 1)
@@ -93,7 +93,7 @@ def main(product: str, storage: str, seed: str, *names: str) -> None:
         next(strike, None)
         time.sleep(5)
         heals = cluster.becomes_healthy()
-        calls.note("fault", name=name, victims=victims, began=began, goes_on=goes_on, heals=heals)
+        calls.note("fault", name=name, victims=victims, began=struck, goes_on=goes_on, heals=heals)
         print(f"{storage} {name} {victims}: {MORE_BATCHES} more batches",
               f"{'took' if goes_on else 'DID NOT COME in'} {took} s;",
               "healthy" if heals else f"NOT HEALTHY {cluster.status()['problems']}",
