@@ -42,7 +42,6 @@ Suspected losses and wrong answers come first.
 
 ## Operating
 
-- Seen on S3: a leader that is cut off from Spark's masters before it has an application [keeps the lead for three minutes](clients-record.md#with-the-stricter-checks), while a full run waits for one.
 - Seen once, [on 500 machines](where-the-time-goes-3.md#what-broke): 105 of a zone's 163 Spark workers took 45 to 125 s to return after a cut of four minutes. A requested full run spent 90 s on erasing what a pin kept. Nine executors died, probably of a lack of memory; their smaller heap has not run at that size.
 - Seen once, on 60 workers with a zone cut off: a new leader's links to 15 sound workers closed within 1.4 s, so Spark took the run. Neither end logged why. Both now do.
 - Seen once: while a worker's disk froze for 2 s at a time, a full run on Spark took 112 s. The activity named that worker as slow, but it was never excluded.
