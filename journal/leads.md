@@ -19,7 +19,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 Suspected losses and wrong answers come first.
 
-- Seen once: a worker exited with 134 at its first upload.
 
 ## Limits of the newer parts
 

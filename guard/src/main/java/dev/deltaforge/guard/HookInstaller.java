@@ -73,7 +73,7 @@ final class HookInstaller {
 
     Set<Class<?>> owners = new HashSet<>();
     for (Hook hook : hooks) {
-      owners.add(Class.forName(hook.owner(), false, ClassLoader.getPlatformClassLoader()));
+      owners.add(linked(hook.owner()));
     }
     HookWriter writer = new HookWriter(hooks);
     ClassFileTransformer transformer =
@@ -99,6 +99,16 @@ final class HookInstaller {
     if (!writer.missing().isEmpty()) {
       throw new NoSuchMethodException(String.join(", ", writer.missing()));
     }
+  }
+
+  /**
+   * The JVM garbles a class that another thread links while it is being transformed (JDK-8277444).
+   * Reflection links a class, and does not initialize it.
+   */
+  private static Class<?> linked(String name) throws ClassNotFoundException {
+    Class<?> type = Class.forName(name, false, ClassLoader.getPlatformClassLoader());
+    var unused = type.getConstructors();
+    return type;
   }
 
   /** A jar on the boot class path would do too, but the JVM would then drop its class archive. */

@@ -1,0 +1,51 @@
+package dev.deltaforge.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HookInstallerTest {
+  private static final String VERIFIED = "End class verification for: ";
+
+  /** Runs in a JVM of its own. */
+  static final class Install {
+    private Install() {}
+
+    public static void main(String[] arguments) {
+      Guard.install();
+    }
+  }
+
+  /** With these options the JVM verifies each class as it links it, and says so. */
+  @Test
+  void noClassIsLeftForAnotherThreadToLinkWhileItIsTransformed(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    Path log = folder.resolve("log");
+    Process jvm =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xshare:off",
+                "-Xverify:all",
+                "-Xlog:class+init=info,redefine+class+load=debug::none",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Install.class.getName())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    assertThat(jvm.waitFor()).isZero();
+
+    List<String> lines = Files.readAllLines(log);
+    List<String> before =
+        lines.stream().takeWhile(line -> !line.startsWith("loading name=")).toList();
+    assertThat(before).hasSizeLessThan(lines.size());
+    assertThat(Hooks.all().stream().map(Hook::owner).distinct())
+        .filteredOn(owner -> !before.contains(VERIFIED + owner))
+        .isEmpty();
+  }
+}
