@@ -427,6 +427,28 @@ class SalvageStepsTest extends SourceCase {
     assertThat(published(restored)).isEqualTo("a=1 b=2");
   }
 
+  @Test
+  void aBatchThatOnlyAVersionStillHasCountsOnce() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    publish(store, "b=0");
+    json("submit", store, file("b=1"), "--id=first");
+    Path entry = lastEntry();
+    json("run", store);
+    Files.delete(entry);
+    // As the error about a missing last entry advises.
+    try (var witnesses =
+        Files.newDirectoryStream(entry.getParent(), ".won-" + entry.getFileName() + "-*")) {
+      Files.delete(witnesses.iterator().next());
+    }
+
+    follow(salvageSteps(), task -> {});
+
+    publish(restored, "b=2");
+    run("submit", restored, file("b=1"), "--id=first").failed(2, "that batch stands");
+    assertThat(published(restored)).isEqualTo("a=1 b=2");
+  }
+
   private List<String> salvageWithoutTheEntryOfFirst(boolean losesItsVersion) throws IOException {
     take("1.jsonl", "a=1");
     json("backup", store, backup);

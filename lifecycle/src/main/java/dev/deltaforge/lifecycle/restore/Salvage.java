@@ -184,11 +184,12 @@ public record Salvage(Store old, Store restored, Path folder) {
             old, restored, positions, records, batches, covered, hasUnnamed, logged);
     long lastCovered = covered;
     List<Receipt> settled =
-        Stream.concat(
-                LongStream.rangeClosed(
-                        restored.accepted() + 1, Math.min(covered, restored.accepted() + unnamed))
-                    .mapToObj(number -> Receipt.inPlaceOf("", number)),
-                receipts.stream())
+        Stream.of(
+                places(restored.accepted(), Math.min(covered, restored.accepted() + unnamed)),
+                receipts.stream(),
+                // A log that has lost its end stops short of the newest version.
+                places(Math.max(restored.accepted(), old.accepted()), covered))
+            .flatMap(it -> it)
             .filter(it -> it.number() <= lastCovered || !toSend.containsKey(it.number()))
             .filter(it -> !it.content().equals(SourceMove.ALONE))
             .toList();
@@ -232,6 +233,10 @@ public record Salvage(Store old, Store restored, Path folder) {
       storage.putIfAbsent(REPORT, Json.WIRE.write(report));
     }
     return report;
+  }
+
+  private static Stream<Receipt> places(long after, long upTo) {
+    return LongStream.rangeClosed(after + 1, upTo).mapToObj(it -> Receipt.inPlaceOf("", it));
   }
 
   /** A version lists its batches' ids, unless they are many. Leaves out those that none has. */
