@@ -53,7 +53,7 @@ These decisions explain today's design.
 - [A run stays on the pairs unless Spark repays its start](where-runs-go.md).
 - [When the pairs cannot finish a run, Spark takes it](handover.md).
 - [No zone holds all replicas of anything](zones.md).
-- [Where the time goes on 500 machines](where-the-time-goes.md), and [the targets for speed](speed-targets.md).
+- Where the time goes on 500 machines, [before](where-the-time-goes.md) and [after the work on speed](where-the-time-goes-3.md), and [the targets for speed](speed-targets.md).
 
 ## The rest
 

@@ -201,6 +201,8 @@
 - [Where the time goes, on 40 machines](where-the-time-goes-2.md)
 - [Where the manual of 0.4.0 contradicted itself](contradictions.md)
 - [Pushing the limits](pushing-the-limits.md)
+- [A second reading of changed tests](second-reading.md)
+- [Where the time goes on 500 machines, after the work on speed](where-the-time-goes-3.md)
 
 ## A job's code
 

@@ -15,11 +15,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: a task that runs alone after a caught lack of memory waits only 10 s for the job's stray threads.
 - Read: this release's `cancel` first asks for a route that a server of 0.4.0 lacks.
 
-## From the trials of 0.4.0 and of its fixes
-
-Suspected losses and wrong answers come first.
-
-
 ## Limits of the newer parts
 
 - Seen: `batches` does not name a source's files, so finding the version to roll back to takes guessing.
@@ -36,11 +31,15 @@ Suspected losses and wrong answers come first.
 
 ## Jobs
 
+- Seen: some sound SQL is still refused: a ranking in a subquery of `HAVING` or of a window's `ORDER BY`, a `HAVING` that is never true, and one deeply nested outer column.
 - Read: on Spark, a speculation's loser that is stopped inside the job's code makes a calling task beside it drop its answers, which are then paid for twice. One answer counts.
 - Read: a class that is being initialized while one call of the JDK [exhausts the heap](hostile-records.md#an-error-that-strikes-another-thread) stays unusable until the server restarts.
 
 ## Operating
 
+- Seen once: with only 512 threads allowed, about 53 followers can wait, and 12 of 100 followers of a quiet table [gave up after two minutes](bugs/idle-followers-locked-out-runs-and-status.md).
+- Read: on HDFS, a slow writer whose try is nearly all one write of over 4 s may lose its turn. On a local disk it kept it.
+- Seen: `history` fails while a version that `repair --give-up` has given up is still kept.
 - Seen once, [on 500 machines](where-the-time-goes-3.md#what-broke): 105 of a zone's 163 Spark workers took 45 to 125 s to return after a cut of four minutes. A requested full run spent 90 s on erasing what a pin kept. Nine executors died, probably of a lack of memory; their smaller heap has not run at that size.
 - Seen once, on 60 workers with a zone cut off: a new leader's links to 15 sound workers closed within 1.4 s, so Spark took the run. Neither end logged why. Both now do.
 - Seen once: while a worker's disk froze for 2 s at a time, a full run on Spark took 112 s. The activity named that worker as slow, but it was never excluded.

@@ -6,6 +6,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A 304 of a page that the store lacked was accepted in silence](a-304-of-a-page-that-the-store-lacks-is-accepted.md)
 - [A CSV header of 0.3.0 stopped a replay](a-csv-header-of-0.3.0-stops-a-replay.md)
 - [A Debezium input never got its new field](a-debezium-input-never-got-its-new-field.md)
+- [A HAVING with two correlated subqueries was refused](a-having-with-two-correlated-subqueries-was-refused.md)
 - [A Hive-style folder was missed from inside, or with a long line](hive-folder-is-missed-from-inside-or-with-a-long-line.md)
 - [A Hudi partition brought back deleted rows](a-hudi-partition-brings-back-deleted-rows.md)
 - [A Parquet MAP for a record became nulls](parquet-map-into-a-record-becomes-nulls.md)
@@ -71,6 +72,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A busy server never quarantined a record that exhausted the heap](a-busy-server-never-quarantines-a-record-that-exhausts-the-heap.md)
 - [A cache below a listed folder hid a new file](a-cache-below-a-listed-folder-hides-a-new-file.md)
 - [A calling task whose run had lost its folder paid ten times](a-calling-task-without-its-folder-pays-ten-times.md)
+- [A campaign waited for a server whose worker it had killed](a-campaign-waited-for-a-server-whose-worker-it-had-killed.md)
 - [A cancellation spoils a costly map](cancel-spoils-a-costly-map-and-wrong-answers-are-saved.md)
 - [A cancelled `--reread` had sound revisits refused](a-cancelled-reread-has-sound-revisits-refused.md)
 - [A cancelled case-sensitive job erased a live field](a-cancelled-case-sensitive-job-erases-a-live-field.md)
@@ -274,7 +276,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A guarded subquery paired all its rows with all outer keys](a-guarded-subquery-paired-all-rows.md)
 - [A half-closed connection called a sound batch wrong](half-closed-connection-calls-a-sound-batch-wrong.md)
 - [A header could override the method](a-header-overrides-the-method.md)
+- [A held batch passed together with a published one that a salvage sent again](a-held-batch-passes-with-a-resent-published-one.md)
 - [A hold or an outage lets a poison record fail a sound deployment](a-hold-or-an-outage-lets-a-poison-record-fail-a-sound-deployment.md)
+- [A hold that a rollback had closed could be approved](a-closed-hold-can-be-approved.md)
 - [A host that was listed twice passed for a spare](a-host-that-is-listed-twice-passes-for-a-spare.md)
 - [A job cannot use the JDK's seeded generators](a-job-cannot-use-the-jdks-seeded-generators.md)
 - [A job for a newer Java makes servers refuse sound batches](a-job-for-a-newer-java-makes-servers-refuse-sound-batches.md)
@@ -357,6 +361,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A long set in one line froze a server](a-long-set-in-one-line-freezes-a-server.md)
 - [A loss of power emptied a salvage's lost keys](a-loss-of-power-empties-a-salvages-lost-keys.md)
 - [A loss of power emptied the operator's settings](a-loss-of-power-empties-the-operators-settings.md)
+- [A lost entry of the batch log blocked a salvage](a-lost-entry-of-the-batch-log-blocks-a-salvage.md)
+- [A lost last entry hid all but one of its batches](a-lost-last-entry-hides-all-but-one-of-its-batches.md)
 - [A lost scratch folder stopped all versions](lost-scratch-folder-stops-all-versions.md)
 - [A lowered retention hid a shared input's tombstone](a-lowered-retention-hid-a-shared-inputs-tombstone.md)
 - [A machine whose name was gone stopped the cluster](machine-whose-name-is-gone-stops-the-cluster.md)
@@ -479,6 +485,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A renamed store left its late batches behind](a-renamed-store-leaves-its-late-batches-behind.md)
 - [A repeat after the upgrade was refused](a-repeat-after-the-upgrade-is-refused.md)
 - [A repeat from the inbox failed after a cancelled deployment](inbox-repeat-fails-after-a-cancelled-deployment.md)
+- [A repeat of a lost entry's batch counted again](a-repeat-of-a-lost-entrys-batch-counts-again.md)
 - [A repeat spent its id on other files than the first try took](repeated-inbox-glob-accepts-part-of-the-batch.md)
 - [A repeat was refused after a deployment](accepted-batch-is-called-refused.md)
 - [A repeat with a later fetch was refused](a-repeat-with-a-later-fetch-is-refused.md)
@@ -555,6 +562,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A retired worker kept a node's status unhealthy](a-retired-worker-keeps-a-nodes-status-unhealthy.md)
 - [A retyped key lost a user's values in PostgreSQL](a-retyped-key-loses-a-users-postgres-values.md)
 - [A revisit after a JSON snapshot left a stale page](a-revisit-after-a-json-snapshot-leaves-a-stale-page.md)
+- [A revisit confirmed an edit from before the cutover](a-revisit-confirms-an-edit-from-before-the-cutover.md)
 - [A revisit of a fetch in an earlier batch left a stale page](warc-revisit-of-an-earlier-batch-leaves-a-stale-page.md)
 - [A revisit of an earlier fetch left a stale page](warc-revisit-of-an-older-capture-leaves-a-stale-page.md)
 - [A revisit of another URL left a stale page](warc-revisit-of-another-url-leaves-a-stale-page.md)
@@ -580,6 +588,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A salvage brought back deleted records](a-salvage-brings-back-deleted-records.md)
 - [A salvage dropped a release or a quarantine by fingerprint](a-salvage-drops-a-release-by-fingerprint.md)
 - [A salvage dropped quarantined records and remembered deletes](a-salvage-drops-quarantined-records-and-remembered-deletes.md)
+- [A salvage dropped the answers that were saved since the backup](a-salvage-drops-the-saved-answers.md)
 - [A salvage listed a batch of changes as a snapshot](a-salvage-lists-a-batch-of-changes-as-a-snapshot.md)
 - [A salvage published a batch that a check held](a-salvage-publishes-a-batch-that-a-check-holds.md)
 - [A salvage quarantined the correction of a record](a-salvage-quarantines-the-correction-of-a-record.md)
@@ -719,6 +728,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A widened PostgreSQL column was null in older snapshots](a-widened-postgres-column-is-null-in-older-snapshots.md)
 - [A wildcard made any batch a duplicate](a-wildcard-makes-any-batch-a-duplicate.md)
 - [A woken server replaced a newer export](a-woken-server-replaces-a-newer-export.md)
+- [A worker crashed while the guard was installed](a-worker-crashes-while-the-guard-is-installed.md)
 - [A worker that was paused for long never rejoined](a-worker-that-was-paused-for-long-never-rejoins.md)
 - [A worker that was slow to load a model ended again and again](a-worker-that-is-slow-to-load-a-model-ends-again-and-again.md)
 - [A worker whose scratch disk had failed stayed healthy](a-worker-whose-scratch-disk-has-failed-stays-healthy.md)
@@ -822,6 +832,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An outage ended a held build for good](an-outage-ends-a-held-build-for-good.md)
 - [An outage of DNS failed a sound deployment](a-dns-outage-fails-a-sound-deployment.md)
 - [An outer column beside a subquery's aggregate was refused](an-outer-column-beside-an-aggregate-was-refused.md)
+- [An outer query's aggregate was computed in its subquery](an-outer-querys-aggregate-was-computed-in-its-subquery.md)
 - [An overtaken run quarantines a good record](an-overtaken-run-quarantines-a-good-published-record.md)
 - [An unchanged large column became null](debezium-nulls-an-unchanged-large-column.md)
 - [An undeclared Russian page was read in the Macintosh's encoding](undeclared-russian-is-read-as-the-macintoshs.md)
@@ -853,6 +864,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Automatic quarantine fails a run beside a new input](automatic-quarantine-fails-a-run-beside-a-new-input.md)
 - [Backup and verify miss a source's damaged marks](backup-and-verify-miss-a-sources-damaged-marks.md)
 - [Batches of many files exhausted the heap](batches-of-many-files-exhaust-the-heap.md)
+- [Batches waited for the check after a full run](batches-waited-for-the-check-after-a-full-run.md)
 - [Bits filled a String as Base64](bits-fill-a-string-as-base64.md)
 - [Blocks of two attempts were blamed on the job](blocks-of-two-attempts-are-blamed-on-the-job.md)
 - [Borrowed executors were held for good after a master's failover](borrowed-executors-are-held-for-good-after-a-masters-failover.md)
@@ -892,6 +904,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Erasing spared what the server had compacted in an earlier term](erasing-spared-an-earlier-terms-compaction.md)
 - [Every task of a long stage got a second attempt](every-task-of-a-long-stage-gets-a-second-attempt.md)
 - [Executors lacked a library for the check of saved records](executors-lack-a-library-for-the-check-of-saved-records.md)
+- [Executors outgrew a machine of one core](executors-outgrow-a-machine-of-one-core.md)
 - [Executors with other settings published wrong rows](executors-with-other-settings-publish-wrong-rows.md)
 - [Files of one tick of the clock were taken by name](files-of-one-tick-were-taken-by-name.md)
 - [Files of one time were divided among batches](tied-files-were-divided-among-batches.md)
@@ -905,6 +918,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Hive-style folders lost their partition columns](hive-folders-lose-their-partition-columns.md)
 - [Idle connections filled a server's heap](idle-connections-fill-a-servers-heap.md)
 - [Idle connections without a token stopped a server](idle-connections-without-a-token-stop-a-server.md)
+- [Idle followers locked out `run`, `cancel` and `status`](idle-followers-locked-out-runs-and-status.md)
+- [In SQL, a number with an exponent was a double](a-number-with-an-exponent-was-a-double.md)
 - [In a container, the inbox missed a writer on the host](inbox-in-a-container-loses-the-hosts-writer.md)
 - [Ingest processes that could not start stopped all versions](ingest-processes-that-cannot-start-stop-all-versions.md)
 - [Injected failures spared every retry](injected-failures-spared-every-retry.md)
@@ -1029,6 +1044,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Slow noise is refused, though nothing was removed](slow-noise-is-refused-though-nothing-was-removed.md)
 - [Slow readers of pages exhausted the heap](slow-readers-of-pages-exhaust-the-heap.md)
 - [Slow uploads filled a lone server's heap](slow-uploads-fill-a-lone-servers-heap.md)
+- [Small losses started to add up anew after a salvage](small-losses-start-again-after-a-salvage.md)
 - [Small runs bypassed the encryption of a team's Spark](small-runs-bypass-sparks-encryption.md)
 - [Small runs failed where a firewall dropped the workers' ports](small-runs-fail-behind-a-firewall.md)
 - [Snappy stayed broken after a full temporary folder](snappy-stays-broken-after-a-full-temporary-folder.md)
@@ -1119,6 +1135,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Two dots after a link in `HADOOP_CONF_DIR` named another cluster](dot-dot-after-a-link-names-another-hdfs.md)
 - [Two dots after a link that led nowhere named another store](dot-dot-after-a-dead-link-names-another-store.md)
 - [Two fields of one name lost a column](two-fields-of-one-name-lose-a-column.md)
+- [Two modes of Debezium lost digits](two-modes-of-debezium-lost-digits.md)
 - [Two partners without a route to the store stopped all versions](two-partners-without-a-route-to-the-store-stop-all-versions.md)
 - [Two rankings that differ in a cast were taken for one](two-rankings-that-differ-in-a-cast-were-one.md)
 - [Two readers of a result with its own codec stopped all runs](two-readers-of-a-result-with-its-own-codec-stop-all-runs.md)
