@@ -4,7 +4,7 @@
 
   <groupId>dev.deltaforge</groupId>
   <artifactId>deltaforge</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>DeltaForge</name>
   <description>Incremental map-reduce: exact results at a cost that follows the change.</description>

@@ -1,5 +1,5 @@
 apiVersion: v2
 name: deltaforge
 description: The servers of one DeltaForge store, which start their own Spark executors.
-version: 0.4.0
-appVersion: 0.4.0
+version: 0.5.0
+appVersion: 0.5.0

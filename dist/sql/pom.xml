@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.deltaforge</groupId>
     <artifactId>deltaforge-dist</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>deltaforge-dist-sql</artifactId>

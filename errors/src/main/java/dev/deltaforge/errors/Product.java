@@ -2,7 +2,7 @@ package dev.deltaforge.errors;
 
 /** The name of this release. */
 public final class Product {
-  public static final String RELEASE = "0.4.0";
+  public static final String RELEASE = "0.5.0";
 
   private Product() {}
 }
