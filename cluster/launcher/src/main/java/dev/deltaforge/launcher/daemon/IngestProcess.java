@@ -123,6 +123,17 @@ final class IngestProcess extends Program {
     return "listed";
   }
 
+  /** Uploads and tasks come only once it is listed. */
+  @Override
+  public boolean runsJobCode() {
+    try {
+      state();
+      return true;
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
   @Override
   public Optional<String> reasonToRestart(Disks disks) throws IOException {
     return isOutdated() ? Optional.of("it has another release or store") : lostFiles();

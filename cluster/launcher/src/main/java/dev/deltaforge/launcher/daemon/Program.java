@@ -53,6 +53,11 @@ public abstract class Program {
     return lostFiles();
   }
 
+  /** Returns whether the running daemon now takes the job's code, which may end it at any time. */
+  public boolean runsJobCode() {
+    return false;
+  }
+
   /** Hands the running daemon those changes of the description that need no restart. */
   public void followDescription() throws IOException, InterruptedException {}
 

@@ -107,15 +107,20 @@ public final class DaemonSupervisor {
     }
   }
 
-  /** Waits for the process to end, and throws if it keeps ending soon after its start. */
+  /**
+   * Waits for the process to end, and throws if it keeps ending soon after its start. One that got
+   * as far as the job's code can run, however many records end it.
+   */
   private void awaitExit(Process process) throws InterruptedException {
     Instant started = Instant.now();
+    boolean ranJobCode = false;
     while (!process.waitFor(BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS)) {
       lookAfter(process.toHandle());
+      ranJobCode = ranJobCode || Program.of(cluster, daemon).runsJobCode();
     }
     int exitCode = process.waitFor();
     LOG.warn("{} ended with exit code {}. Its log is {}", daemon, exitCode, cluster.log(daemon));
-    earlyExits = Instant.now().isAfter(started.plus(SETTLED)) ? 0 : earlyExits + 1;
+    earlyExits = ranJobCode || Instant.now().isAfter(started.plus(SETTLED)) ? 0 : earlyExits + 1;
     if (earlyExits >= EXITS_TO_FAIL) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE, "It ended %d times soon after its start.".formatted(earlyExits));
