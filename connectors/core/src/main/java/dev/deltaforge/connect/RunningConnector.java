@@ -70,7 +70,7 @@ final class RunningConnector {
 
   void keepGoing() {
     if (!hasThread.getAndSet(true)) {
-      Daemons.start(spec.kind() + "-" + spec.name(), this::loop);
+      Daemons.startWhenPossible(spec.kind() + "-" + spec.name(), this::loop);
     }
   }
 

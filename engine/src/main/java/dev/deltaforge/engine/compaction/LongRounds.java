@@ -68,7 +68,7 @@ public final class LongRounds {
       bytesAVersion = bytesAVersion > 0 ? bytesAVersion : compactor.shortBytes() / 2.0;
       round = new Round(compactor, jobs, head);
       LOG.info("Compacting {} bytes beside the runs, for version {}.", bytes, round.aim);
-      Daemons.start("compaction", round::run);
+      Daemons.startWhenPossible("compaction", round::run);
     }
     return bytes;
   }

@@ -67,7 +67,7 @@ final class LocalWorkflow implements Workflow {
     for (Task<R> task : stage.tasks()) {
       CompletableFuture<R> result = new CompletableFuture<>();
       results.add(result);
-      pool.execute(new Attempt<>(stage.number(), task, 1, failure, result));
+      new Attempt<>(stage.number(), task, 1, failure, result).start();
     }
     // Every task is awaited, so that none still writes when the caller tidies up after a failure.
     List<R> done = results.stream().map(CompletableFuture::join).toList();
@@ -158,6 +158,15 @@ final class LocalWorkflow implements Workflow {
       this.result = result;
     }
 
+    void start() {
+      try {
+        pool.execute(this);
+      } catch (OutOfMemoryError noThread) {
+        failure.accumulateAndGet(noThread, EITHER);
+        result.complete(null);
+      }
+    }
+
     @Override
     public void run() {
       if (stopsOthers(failure.get())) {
@@ -203,7 +212,7 @@ final class LocalWorkflow implements Workflow {
       if (number < ATTEMPTS
           && thrown instanceof DeltaForgeException known
           && known.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
-        pool.execute(new Attempt<>(stage, task, number + 1, failure, result));
+        new Attempt<>(stage, task, number + 1, failure, result).start();
       } else {
         failure.accumulateAndGet(thrown, EITHER);
         result.complete(null);

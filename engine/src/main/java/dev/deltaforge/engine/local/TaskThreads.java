@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.local;
 
 import dev.deltaforge.engine.watch.TaskThread;
+import dev.deltaforge.store.io.Daemons;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -42,7 +43,7 @@ public final class TaskThreads implements Executor {
       pool.getQueue().drainTo(waiting);
       pool.shutdown();
       pool = newPool();
-      waiting.forEach(pool::execute);
+      waiting.forEach(Daemons.patient(task -> pool.execute(task))::execute);
     }
   }
 

@@ -27,7 +27,7 @@ public final class CancelRequests {
       CompletableFuture.delayedExecutor(
           PERIOD.toMillis(),
           TimeUnit.MILLISECONDS,
-          poll -> Daemons.start("deltaforge-cancel-requests", poll));
+          poll -> Daemons.startWhenPossible("deltaforge-cancel-requests", poll));
 
   private CancelRequests() {}
 

@@ -85,7 +85,8 @@ public final class HelperThreads implements AutoCloseable {
     if (!free.tryAcquire()) {
       return doHere(work);
     }
-    return CompletableFuture.supplyAsync(work, pool).whenComplete((r, e) -> free.release());
+    return CompletableFuture.supplyAsync(work, Daemons.orHere(pool))
+        .whenComplete((r, e) -> free.release());
   }
 
   static <T> CompletableFuture<T> doHere(Supplier<T> work) {

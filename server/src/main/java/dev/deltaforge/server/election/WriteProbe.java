@@ -28,7 +28,7 @@ final class WriteProbe {
   /** Begins a write on another thread, unless one is under way or has lately ended. */
   void renew() {
     if (!wasLatelyAnswered() && !isUnderWay.getAndSet(true)) {
-      Daemons.start("write-probe", this::probe);
+      Daemons.startWhenPossible("write-probe", this::probe);
     }
   }
 

@@ -17,6 +17,7 @@ import dev.deltaforge.server.http.RequestLimiter;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.store.Signer;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Daemons;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.NotFoundResponse;
@@ -42,6 +43,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.slf4j.LoggerFactory;
@@ -68,14 +70,24 @@ public final class Peers {
   private final Set<String> misfits = ConcurrentHashMap.newKeySet();
   private final Map<String, UnaryOperator<byte[]>> handlers = new ConcurrentHashMap<>();
 
-  /** A class of its own, so that a lone server never starts a client. */
+  /** A lone server never starts a client. A start that has failed is tried again. */
   private static final class Shared {
-    static final HttpClient HTTP =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(Duration.ofSeconds(5))
-            .sslContext(AnyCertificate.context())
-            .build();
+    private static HttpClient http;
+
+    static synchronized HttpClient http() {
+      if (http == null) {
+        http =
+            HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(Duration.ofSeconds(5))
+                .sslContext(AnyCertificate.context())
+                // The client ends for good if its selector's thread meets an error.
+                .executor(
+                    Daemons.patient(Executors.newCachedThreadPool(Daemons.named("peer-calls"))))
+                .build();
+      }
+      return http;
+    }
   }
 
   /** Says that no reply came. The call may have taken effect. */
@@ -153,7 +165,7 @@ public final class Peers {
             .header(PROOF, proof(topic, sealed.length))
             .POST(BodyPublishers.ofByteArray(sealed))
             .build();
-    return Shared.HTTP
+    return Shared.http()
         .sendAsync(request, BodyHandlers.ofByteArray())
         .handle(
             (response, failure) -> {
@@ -179,7 +191,7 @@ public final class Peers {
   CompletableFuture<Boolean> probe(String url, Duration time) {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(url + "/healthz")).timeout(time).build();
-    return Shared.HTTP
+    return Shared.http()
         .sendAsync(request, BodyHandlers.discarding())
         .handle((response, failure) -> failure == null);
   }

@@ -57,13 +57,14 @@ final class CoalescingReader<T> implements AutoCloseable {
   synchronized CompletableFuture<T> soon() {
     if (next == null) {
       // While all reads hang, latecomers are refused at once and can try another server.
-      next = new CompletableFuture<>();
-      unanswered.put(next, System.nanoTime() + deadline.toNanos());
+      var result = new CompletableFuture<T>();
+      unanswered.put(result, System.nanoTime() + deadline.toNanos());
       if (!isWatched) {
-        isWatched = true;
         watchAfter(deadline.toNanos());
       }
-      threads.execute(this::readOnce);
+      Daemons.patient(threads).execute(this::readOnce);
+      // Last, since only that read clears it. It begins once this method has returned.
+      next = result;
     }
     return next;
   }
@@ -99,15 +100,16 @@ final class CoalescingReader<T> implements AutoCloseable {
   private void watchAfter(long nanos) {
     CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, Runnable::run)
         .execute(this::failOverdue);
+    isWatched = true;
   }
 
   private void failOverdue() {
     long now = System.nanoTime();
     List<CompletableFuture<T>> overdue;
     synchronized (this) {
+      isWatched = false;
       overdue = unanswered.keySet().stream().filter(it -> unanswered.get(it) - now <= 0).toList();
       overdue.forEach(unanswered::remove);
-      isWatched = !unanswered.isEmpty();
       unanswered.values().stream().findFirst().ifPresent(due -> watchAfter(due - now));
     }
     overdue.forEach(

@@ -54,7 +54,7 @@ final class RecentVersion implements AutoCloseable {
   void keepFollowing() {
     lastWantedNanos = clock.getAsLong();
     if (!following.get() && !following.getAndSet(true)) {
-      Daemons.start("head-follower", this::follow);
+      Daemons.startWhenPossible("head-follower", this::follow);
     }
   }
 

@@ -43,7 +43,7 @@ final class DeploymentPoller implements AutoCloseable {
     this.work = work;
     this.reporter = reporter;
     this.onCutover = onCutover;
-    Daemons.start("deployment-poller", this::keepPolling);
+    Daemons.startWhenPossible("deployment-poller", this::keepPolling);
   }
 
   @Override

@@ -121,7 +121,7 @@ public final class Scheduler implements Leader {
     reporter = new ActivityReporter(election, work);
     deploymentPoller =
         new DeploymentPoller(work, reporter, this::wakeUpIfApproved, this::onCutover);
-    threads.execute(this::lead);
+    Daemons.patient(threads).execute(this::lead);
   }
 
   @Override
@@ -133,8 +133,12 @@ public final class Scheduler implements Leader {
     }
     CompletableFuture<JsonNode> result = adminTasks.add(request);
     try {
-      threads.execute(
-          () -> adminTasks.take().ifPresent(next -> runAdminTask(next.getKey(), next.getValue())));
+      Daemons.patient(threads)
+          .execute(
+              () ->
+                  adminTasks
+                      .take()
+                      .ifPresent(next -> runAdminTask(next.getKey(), next.getValue())));
     } catch (RejectedExecutionException termOver) {
       result.cancel(false);
     }

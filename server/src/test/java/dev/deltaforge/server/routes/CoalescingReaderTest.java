@@ -2,6 +2,7 @@ package dev.deltaforge.server.routes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.store.io.NoThreads;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.Callable;
@@ -16,6 +17,15 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class CoalescingReaderTest {
+  @Test
+  void readsGoOnAfterAMomentWithoutThreads() throws Exception {
+    try (var reader = new CoalescingReader<>(() -> 7, Duration.ofSeconds(20))) {
+      NoThreads.forAMoment(reader::soon);
+
+      assertThat(reader.get()).isEqualTo(7);
+    }
+  }
+
   @Test
   void aSlowLookDoesNotHoldUpTheNext() throws Exception {
     var looks = new AtomicLong();

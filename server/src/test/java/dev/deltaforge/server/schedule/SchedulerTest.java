@@ -16,6 +16,7 @@ import dev.deltaforge.server.election.LeaderRequest;
 import dev.deltaforge.server.election.SingleServerElection;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.NoThreads;
 import dev.deltaforge.store.io.Watch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -39,6 +41,15 @@ class SchedulerTest {
   private static final LeaderRequest RUN = new LeaderRequest.Run(Mode.AUTO);
 
   private final Cluster cluster = new Cluster();
+
+  @Test
+  void anAdminTaskThatGotNoThreadDoesNotTakeTheNextOnesTurn() throws Exception {
+    try (Scheduler leader = lead()) {
+      NoThreads.forAMoment(() -> leader.handle(new LeaderRequest.Explain()));
+
+      leader.handle(new LeaderRequest.ListWorkers()).get(20, TimeUnit.SECONDS);
+    }
+  }
 
   @Test
   void leaderOutlivesCheckedExceptionsThatScalaNeverDeclares() throws Exception {

@@ -1,6 +1,7 @@
 package dev.deltaforge.s3;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.zset.io.NewFile;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -117,7 +118,7 @@ final class S3Writer implements NewFile {
             return request.apply(full.body());
           }
         },
-        Bucket.THREADS);
+        Daemons.orHere(Bucket.THREADS));
   }
 
   private CompletableFuture<Void> allParts() {

@@ -84,8 +84,8 @@ final class ChildProcess {
       throw cannotStart(e.getMessage() + ".");
     }
 
-    Daemons.start("worker-output", () -> connect(settings));
-    Daemons.start("worker-watch", this::watch);
+    Daemons.startWhenPossible("worker-output", () -> connect(settings));
+    Daemons.startWhenPossible("worker-watch", this::watch);
   }
 
   synchronized boolean takesWork() {

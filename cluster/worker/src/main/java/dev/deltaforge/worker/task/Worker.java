@@ -137,12 +137,14 @@ public final class Worker implements AutoCloseable {
     }
 
     private HostedWorkflow begin(Messages.Launch launch, Link leader) {
-      openWorkflows.incrementAndGet();
       warmer.taskStarted();
       if (host.cachedFiles() instanceof CachedFiles cache) {
         fetches.execute(cache::shrinkIfDiskIsFull);
       }
-      return new HostedWorkflow(launch.channel(), launch.work(), host, storage, exchange, leader);
+      var workflow =
+          new HostedWorkflow(launch.channel(), launch.work(), host, storage, exchange, leader);
+      openWorkflows.incrementAndGet();
+      return workflow;
     }
 
     private void end(long id, Link leader) {

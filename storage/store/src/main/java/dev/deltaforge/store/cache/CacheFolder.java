@@ -72,7 +72,8 @@ public final class CacheFolder {
   private static final long BLOCK_BYTES = 4096;
   private static final int SLACK_SHARE = 16;
   private static final Executor IN_A_SECOND =
-      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Daemons.pool("deltaforge-cache", 1));
+      CompletableFuture.delayedExecutor(
+          1, TimeUnit.SECONDS, Daemons.patient(Daemons.pool("deltaforge-cache", 1)));
 
   private final Path folder;
   private final long capacityBytes;

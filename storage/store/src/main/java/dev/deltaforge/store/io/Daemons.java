@@ -1,5 +1,7 @@
 package dev.deltaforge.store.io;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -10,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 /** Threads that do not keep a process alive. */
 public final class Daemons {
   private static final int IDLE_SECONDS = 60;
+  private static final int RETRY_MILLIS = 200;
 
   private Daemons() {}
 
@@ -26,6 +29,37 @@ public final class Daemons {
     Thread thread = named(name).newThread(work);
     thread.start();
     return thread;
+  }
+
+  /** As {@link #start}, but {@linkplain #patient patiently}. */
+  public static void startWhenPossible(String name, Runnable work) {
+    patient(it -> start(name, it)).execute(work);
+  }
+
+  /**
+   * Returns an executor that tries again in the background while no thread can be started. It is
+   * for work that is already marked as under way, and that nobody would ask for again.
+   */
+  public static Executor patient(Executor threads) {
+    return work -> {
+      try {
+        threads.execute(work);
+      } catch (OutOfMemoryError noThread) {
+        CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS, patient(threads))
+            .execute(work);
+      }
+    };
+  }
+
+  /** Returns an executor whose caller does the work itself if no thread can be started. */
+  public static Executor orHere(Executor threads) {
+    return work -> {
+      try {
+        threads.execute(work);
+      } catch (OutOfMemoryError noThread) {
+        work.run();
+      }
+    };
   }
 
   /** Returns a pool of at most so many threads, which end when they have long been idle. */

@@ -28,7 +28,7 @@ public record ParallelCalls(Executor threads, int atOnce) {
         };
     try {
       CompletableFuture.allOf(
-              Stream.generate(() -> CompletableFuture.runAsync(caller, threads))
+              Stream.generate(() -> CompletableFuture.runAsync(caller, Daemons.orHere(threads)))
                   .limit(Math.min(atOnce, items.size()))
                   .toArray(CompletableFuture[]::new))
           .join();
