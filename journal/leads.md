@@ -39,7 +39,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 - Seen once: with only 512 threads allowed, about 53 followers can wait, and 12 of 100 followers of a quiet table [gave up after two minutes](bugs/idle-followers-locked-out-runs-and-status.md).
 - Read: on HDFS, a slow writer whose try is nearly all one write of over 4 s may lose its turn. On a local disk it kept it.
-- Seen: `history` fails while a version that `repair --give-up` has given up is still kept.
 - Seen once, [on 500 machines](where-the-time-goes-3.md#what-broke): 105 of a zone's 163 Spark workers took 45 to 125 s to return after a cut of four minutes. A requested full run spent 90 s on erasing what a pin kept. Nine executors died, probably of a lack of memory; their smaller heap has not run at that size.
 - Seen once, on 60 workers with a zone cut off: a new leader's links to 15 sound workers closed within 1.4 s, so Spark took the run. Neither end logged why. Both now do.
 - Seen once: while a worker's disk froze for 2 s at a time, a full run on Spark took 112 s. The activity named that worker as slow, but it was never excluded.

@@ -166,6 +166,26 @@ class RepairCommandTest {
     assertThat(json("repair", store, "--from", backup).get("fetched")).hasSize(2);
   }
 
+  @Test
+  void theOtherVersionsAreListedBesideOneThatIsGivenUp() throws IOException {
+    publish(50, 51);
+    publish(51, 52);
+
+    giveUp("logs/versions/0/2");
+
+    assertThat(json("history", store).get("versions"))
+        .map(it -> it.get("version").asInt())
+        .containsExactly(3, 1);
+    assertThat(run("history", store).out()).contains("Version 2 cannot be read");
+    assertThat(json("batches", store).get("batches"))
+        .map(it -> it.path("version").asInt())
+        .containsExactly(3, 0, 1);
+    json("deployments", store);
+    json("rollback", store, "--to=1");
+    json("run", store);
+    assertThat(run("get", store, "domains", "a.com").out()).contains("\"crawled\":50");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aProcessThatSleptFindsNoHoleInALog(int lostVersion) throws IOException {

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -400,9 +401,10 @@ class SalvageStepsTest extends SourceCase {
     assertThat(synced(restored)).isEqualTo("a=1 b=1 c=1");
   }
 
-  @Test
-  void aRepeatOfAPublishedBatchInItCountsOnce() throws IOException {
-    assertThat(salvageWithoutTheEntryOfFirst(false)).isEmpty();
+  @ParameterizedTest
+  @EnumSource(names = {"KEPT", "EXPIRED"})
+  void aRepeatOfAPublishedBatchInItCountsOnce(ItsVersion version) throws IOException {
+    assertThat(salvageWithoutTheEntryOfFirst(version)).isEmpty();
 
     run("submit", restored, file("b=1"), "--id=first").failed(2, "that batch stands");
 
@@ -411,7 +413,7 @@ class SalvageStepsTest extends SourceCase {
 
   @Test
   void aStepWarnsOfARepeatIfNoVersionHasItsId() throws IOException {
-    assertThat(salvageWithoutTheEntryOfFirst(true))
+    assertThat(salvageWithoutTheEntryOfFirst(ItsVersion.LOST))
         .singleElement()
         .asString()
         .contains("repeat no batch", "from input version 2 to 2");
@@ -420,7 +422,7 @@ class SalvageStepsTest extends SourceCase {
   @Test
   @ExpectedToFail(value = "no file has that id", withExceptions = AssertionError.class)
   void aRepeatCountsOnceEvenThen() throws IOException {
-    salvageWithoutTheEntryOfFirst(true);
+    salvageWithoutTheEntryOfFirst(ItsVersion.LOST);
 
     run("submit", restored, file("b=1"), "--id=first");
 
@@ -449,15 +451,24 @@ class SalvageStepsTest extends SourceCase {
     assertThat(published(restored)).isEqualTo("a=1 b=2");
   }
 
-  private List<String> salvageWithoutTheEntryOfFirst(boolean losesItsVersion) throws IOException {
+  enum ItsVersion {
+    KEPT,
+    EXPIRED,
+    LOST
+  }
+
+  private List<String> salvageWithoutTheEntryOfFirst(ItsVersion version) throws IOException {
     take("1.jsonl", "a=1");
     json("backup", store, backup);
     json("submit", store, file("b=1"), "--id=first");
     Path entry = lastEntry();
     json("run", store);
     publish(store, "b=2");
-    if (losesItsVersion) {
+    if (version != ItsVersion.KEPT) {
       json("clean", store, "--keep", 1, "--keep-for", 0);
+    }
+    if (version == ItsVersion.LOST) {
+      Files.write(store.resolve("logs/versions/0/2"), new byte[0]);
     }
     Files.write(entry, new byte[0]);
     return follow(salvageSteps(), task -> {});

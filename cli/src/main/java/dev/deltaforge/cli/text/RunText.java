@@ -5,6 +5,7 @@ import static dev.deltaforge.cli.terminal.Words.seconds;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.deltaforge.cli.terminal.TextTable;
 import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.client.Status;
@@ -107,13 +108,20 @@ public final class RunText {
     TextTable table =
         new TextTable(
             ">version", "published", ">input", "mode", ">changed", ">time", ">CPU", "batches");
-    StringBuilder cutovers = new StringBuilder();
+    StringBuilder notes = new StringBuilder();
     for (int i = 0; i < versions.size(); i++) {
       JsonNode version = versions.get(i);
       JsonNode run = version.path("run");
-      boolean isCutover = isCutover(version, versions.path(i + 1));
+      JsonNode before = versions.path(i + 1);
+      if (!before.isMissingNode()
+          && before.path("version").asLong() < version.path("previous").asLong()) {
+        notes.append(
+            "\nVersion %s cannot be read. See repair.".formatted(version.path("previous")));
+        before = MissingNode.getInstance();
+      }
+      boolean isCutover = isCutover(version, before);
       if (isCutover) {
-        cutovers.append(
+        notes.append(
             "\nVersion %s is the first of a new job: %s."
                 .formatted(
                     version.path("version"),
@@ -130,7 +138,7 @@ public final class RunText {
           seconds(run.path("cpu_s").asDouble()),
           batches(version.path("batches")));
     }
-    return table + (cutovers.isEmpty() ? "" : cutovers + "\n") + heldUp(versions);
+    return table + (notes.isEmpty() ? "" : notes + "\n") + heldUp(versions);
   }
 
   /** The oldest version in a list has none to compare with, and only its reason can tell. */

@@ -84,21 +84,20 @@ record BatchHistory(Store store, StoreLogs logs) {
         .orElse(Batch.Kind.CHANGES);
   }
 
-  /** Has null for the batches of expired versions, and for pending ones. */
+  /** Has null for the batches of expired or damaged versions, and for pending ones. */
   private NavigableMap<Long, Version> versionsByFirstBatch(Version head, long after) {
     NavigableMap<Long, Version> versions = new TreeMap<>();
     versions.put(0L, null);
-    versions.put(head.inputVersion() + 1, null);
-    long oldest = store.kept().oldest();
-    for (long number = head.number(); number >= oldest; number = logs.versions().before(number)) {
-      Version version = logs.versions().version(number).orElse(null);
-      if (version == null || version.inputVersion() <= after) {
-        break;
-      }
-      if (version.inputVersionBefore() < version.inputVersion()) {
-        versions.put(version.inputVersionBefore() + 1, version);
-      }
-    }
+    store
+        .kept()
+        .readableFrom(store.kept().oldest())
+        .takeWhile(it -> it.inputVersion() > after)
+        .filter(it -> it.number() <= head.number() && it.inputVersionBefore() < it.inputVersion())
+        .forEach(
+            version -> {
+              versions.putIfAbsent(version.inputVersion() + 1, null);
+              versions.put(version.inputVersionBefore() + 1, version);
+            });
     return versions;
   }
 

@@ -1,6 +1,5 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.FolderCopier;
@@ -10,7 +9,6 @@ import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
@@ -90,22 +88,21 @@ public final class BatchLogComparison {
     return logs.batches().lostSlots().contains(logs.batches().entries().lastKey());
   }
 
-  /** Returns by number the later batches' ids that kept and readable versions list. */
+  /** Returns by number the later batches' ids that readable versions list, even expired ones. */
   public Map<Long, String> idsInVersionsAfter(long inputVersion) {
     Map<Long, String> ids = new HashMap<>();
-    long oldest = store.kept().oldest();
-    for (long at = store.head().number(); at >= oldest; at = store.numberBefore(at)) {
-      long number = at;
-      Version version = Damage.unlessDamaged(() -> store.version(number)).orElse(null);
-      if (version != null && version.inputVersion() <= inputVersion) {
-        break;
-      } else if (version != null && version.batchIds() != null) {
-        long place = version.inputVersionBefore();
-        for (String id : version.batchIds()) {
-          ids.put(++place, id);
-        }
-      }
-    }
+    store
+        .kept()
+        .readableFrom(1)
+        .takeWhile(it -> it.inputVersion() > inputVersion)
+        .filter(it -> it.batchIds() != null)
+        .forEach(
+            version -> {
+              long place = version.inputVersionBefore();
+              for (String id : version.batchIds()) {
+                ids.put(++place, id);
+              }
+            });
     return ids;
   }
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -258,17 +259,30 @@ public final class KeptVersions {
     }
   }
 
-  /** Returns at most {@code limit} of them, newest first, and never the empty version 0. */
+  /** Returns at most {@code limit} of those that are not damaged, newest first, without 0. */
   public List<Version> history(int limit) {
-    return newestFirst().limit(limit).toList();
+    return readableFrom(oldest()).limit(limit).toList();
   }
 
-  /** As {@link #history}, but reads each when it is asked for. */
+  /** Returns all but version 0, and reads each when it is asked for. Throws at a damaged one. */
   public Stream<Version> newestFirst() {
-    long oldest = Math.max(1, oldest());
+    return numbersFrom(oldest()).flatMap(number -> logs.versions().version(number).stream());
+  }
+
+  /**
+   * As {@link #newestFirst}, but passes over damaged entries. It goes back to {@code oldest}, or as
+   * far as clean-up has left entries, which outlast their versions.
+   */
+  Stream<Version> readableFrom(long oldest) {
+    return numbersFrom(oldest)
+        .flatMap(number -> Damage.unlessDamaged(() -> logs.versions().version(number)).stream())
+        .takeWhile(Optional::isPresent)
+        .map(Optional::get);
+  }
+
+  private Stream<Long> numbersFrom(long oldest) {
     return Stream.iterate(
-            logs.versions().head().number(), it -> it >= oldest, logs.versions()::before)
-        .flatMap(number -> logs.versions().version(number).stream());
+        logs.versions().head().number(), it -> it >= Math.max(1, oldest), logs.versions()::before);
   }
 
   /** Returns the confirmed number of the oldest version that has not expired. */

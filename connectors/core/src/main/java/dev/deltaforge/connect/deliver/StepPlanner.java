@@ -199,8 +199,11 @@ final class StepPlanner {
     if (choices <= 1 || before.held().version() == 0 || !keepsHeldVersion()) {
       return head;
     }
-    return store.kept().history(sink.versionsKept()).stream()
-        .filter(it -> it.number() > passed)
+    return store
+        .kept()
+        .newestFirst()
+        .limit(sink.versionsKept())
+        .takeWhile(it -> it.number() > passed)
         .reduce(head, (later, earlier) -> earlier);
   }
 
