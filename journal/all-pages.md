@@ -251,7 +251,7 @@
 - [The stumbles of the first hour](first-hour.md)
 - [Aggregates, top-k as rows, and steps on `Keyed`](aggregates.md)
 - [A manual around tasks](manual.md)
-- [The long notes of releases 0.2.0 to 0.4.0](release-notes.md)
+- [The long notes of releases 0.2.0 to 0.5.0](release-notes.md)
 - [Ordering the docs](ordering-the-docs.md)
 - [What a first-time reader met](first-reader.md)
 

@@ -1,6 +1,123 @@
-# The long notes of releases 0.2.0 to 0.4.0
+# The long notes of releases 0.2.0 to 0.5.0
 
 The changelog keeps only the steps that still apply. These notes are as they were released, with every fix, and with flags that have since gone.
+
+## 0.5.0 (2027-01-10)
+
+[The changelog](../CHANGELOG.md#upgrading-from-040) has the upgrade's steps.
+
+### Changed
+
+- Under `--every now`, compaction keeps up with large partitions. It empties blob files in slices, and merges large segments beside the runs instead of stopping one.
+- `backup` and `restore` copy the files of one version side by side, also from a local disk, and a backup no longer starts again if the pending uploads take over ten minutes to copy.
+- `verify` checks the saved files with less CPU time.
+- A run's report names a step's `dearest_key` only if its group has 10,000 rows, since reports outlast an erasure.
+- A small run waits less for HDFS or S3. The maps' file is saved while later stages run, and the bodies that edited records rest on are checked side by side. On HDFS, files and log entries are opened before they are needed.
+- Large incremental runs stay on the resident workers, unless Spark's further cores repay its start. `spark.deltaforge.preferredWorkers.runBytes` is now `auto`, and a size that you set there is no longer multiplied by eight. Spark no longer starts for a run that does not use it.
+- A build on many machines has even shards, and starts the largest first.
+- Pairs may have a shard for each partition, where they had at most half as many.
+- A cluster's large runs compress each record once, before it crosses the network, and read large uploads in fewer calls. A first single batch of records under 8 KB skips the search for changes.
+- The warm-up beside a first build no longer maps whole files a second time, which could double the cost of a build from a few large files.
+- A run's `read` figure now includes the compressed files that were kept as they came.
+- On a cluster, idle and spare workers take over long tasks that are slow or queued, and a worker on probation no longer doubles a stage's time. A stage whose tasks all take over 10 s no longer runs them all twice.
+- Among more than 48 workers, a run that loses a zone mostly goes on, instead of starting again.
+- A task on a resident worker may fail nine times, as on Spark, and `spark.deltaforge.faults.fail` strikes its retries too.
+- On HDFS, uploads and the start of their run wait for about half as many calls to the NameNode, and a large batch in the inbox is checked several files at a time.
+- A batch with more files than the heap can hold is turned away at once, with the limit. It used to run out of memory minutes later.
+- A server without tokens no longer slows down when hundreds of clients connect at once.
+
+### Fixed
+
+- A redirect to nowhere or to another spelling of itself, or a challenge by Imperva, Sucuri or Anubis, no longer removes a page. Whole fetches drop no answer silently.
+- `linkgraph` has one link for each source and target, follows addresses with accents, lets no error hide a page, and obeys `noindex` beside any other rule.
+- Uploads get 429 while the pending batches take more than half of the store's free room, so that their run still fits. A flood of bad batches gets 429 before its refusals fill the heap.
+- A server takes fewer requests at once where `ulimit -u` or its cgroup allows under 11,000 threads, or its heap is under 700 MB. Reads of very old versions leave turns to the others.
+- `submit` to a server refuses a batch of too many files before it sends any, and needs a fifth of the heap for the others.
+- A large snapshot no longer starves beside refetches, nor a long upload on a machine whose clock is days behind. A killed slow writer holds others up for 35 s at most.
+- An upgrade on a disk without inodes changes nothing, and says what to do. Clean-up deletes the lists of URLs to refetch after their 30 days.
+- The clients send no part of a file that is rewritten or emptied during a batch, or that a writer in another container has open. Python's `submit_files` takes any number of files.
+- After the active NameNode falls silent, waiting calls turn to the other one together, instead of one at a time for up to a minute.
+- A change to hot keys no longer makes a nearly finished run start again as a full one.
+- One refused call, a failed lookup of a name or a missing route no longer deposes a sound leader. A deposed one never ends its successor's application on Spark.
+- `cluster status` counts other machines' ingest processes, and says why `node` refuses a description.
+- A quarantine outlasts the undo of a drop, and a drop after noise. `quarantined KEY` prints the order value also once the job declares that field.
+- An `OutOfMemoryError` that a future reports, or that the job catches on another thread, quarantines no record. A costly function's fallback for one is not saved.
+- An export or a salvage marks a snapshot's deletes with `_deltaforge_snapshot`, so a new store treats late lines as the old one did.
+- Only a snapshot with `--reset-order` switches an input between times and numbers. Any other could replace newer records.
+- A page that redirects to its host's own spelling with `ß` or `ς` is kept.
+- A takeover is refused while the restored store has an older version than the old one's readers may have seen.
+- Erasing removes the keys that the version log quotes. Under `spark.io.encryption.enabled`, temporary files are encrypted, and neither the disk cache nor the shuffle plug-in is used.
+- A late copy of `cancel` stops no later run. Without a server, `run` publishes the pending batches before a cutover, and not in it.
+- A slow upload with noise gets no 503 for a clean-up or a newer upload. No line is noise once a library has loaded a class of the job by a computed name.
+- A map that waits for over a second is not blamed for another record's failure. A full run that switches jobs says `NOT erased`.
+- `run --mode full` also erases what holds, failed deployments, quarantines' reasons and cancelled builds kept of deleted records. Its reason says `NOT erased` while a pin, a consumer, a build, an unfinished upload or a saved answer still has some.
+- On S3, an empty 200 or a gateway's own 404 or 412 no longer loses a batch, drops a snapshot's files, fails a backup or ends a server. A sender's folder may be called `input`.
+- A server's first batch no longer takes the place of a lost log entry.
+- A user's sort order or partitioning no longer stops the Iceberg sink when its column goes. A commit from outside no longer costs a table a version's tag, and a server with a wrong clock no longer shortens `grace`.
+- A Debezium source stops at an old row that its earlier events disprove, at a changed column, and at a type that it cannot convert. It takes a restarted snapshot unasked if that shows every earlier row.
+- Decimals and times in Kafka Connect's nested records and maps are converted.
+- A cut-off broker, a paused machine, a new leader during a first read, or compaction between two reads no longer hides a tombstone. Neither such a broker nor a clock that is slightly behind costs a source its position, and transactions are not taken for compaction.
+- A reload keeps the records of messages without a key. A first read asks if keys have changed partitions and messages have expired.
+- A retention below the declared one no longer hides the delete of a key that came from the topic.
+- With thousands of kept versions, `backup`, `restore`, `repair`, `log` and `run --mode full` no longer take the square of their number, and reads of an old version no longer fill the heap. A server stops a `log` whose client has gone, and publishes batches while `run --mode full` checks the older versions.
+- `log` and `changes` take a table's key after a deployment has changed it.
+- A local store whose machine booted with a slow clock keeps its pins, its consumers' unread changes and the versions of `--keep-for` when the clock is put right.
+- A lake source keeps a quarantine when a file is rewritten, takes a partition's value before a file's column of that name, and follows a corrected name mapping.
+- A lake source notices a file that was replaced at its path, also in Iceberg's format 1 or after its table dropped it, a Delta table that was restored to the same version number, and every repeated key. The unfinished commit of an Iceberg writer no longer stops it.
+- The first load of a lake table or of another store's table no longer leaves records that the table lacks, and a chained input no longer merges keys.
+- A folder source no longer guesses the order of files whose times are equal.
+- A page of some megabytes no longer crashes `submit`. Slow uploads and idle connections neither hold up others nor fill the heap.
+- `clean` frees a full HDFS, and full runs and compaction know how much room it has.
+- A run no longer takes the result of `readAs` that an upload computed for another job or input. `deploy` notices a changed `@Named` or type argument of such a function, and the TLS settings and timeout of a costly map's `HttpClient`.
+- A waiting or cancelled deployment no longer ends a quarantine, drops a fetch, or has sound revisits, lines or snapshots refused. A dropped field ends no quarantine, and `status` shows no build for a held job.
+- A snapshot of an ordered input dates its deletes, so a late line or dump revives none. With numbers as order values such a line is refused. A snapshot no longer starves beside refetches.
+- Noise no longer brings back the bytes of a record that a delete, snapshot or rollback has removed. An exact batch whose line would lose to a later fetch is refused. After `--reread`, a delete leaves no key behind.
+- `release --all` frees every record, even if the file of quarantined records was away.
+- An edit of your own steps, or a release that leaves the parser alone, needs no `--reread`. A cancelled preview no longer keeps a built-in job from its upgrade.
+- `export --input --version N` has the fields that were dropped since, and `quarantined KEY` prints the record's order value. A table source asks before a new field ends a quarantine.
+- A cancelled preview's field of another type empties no other field.
+- An expired receipt gets 410, and the clients then stage its file again.
+- Under `--every now`, a batch that arrives during a held run starts the next.
+- A field of a job that never went live no longer has a sound revisit listed for refetching. A quarantine outlasts the drop of a field that differed in its last line of noise. A lack of memory is seen in any future or thread of a job, even if nobody reads its result.
+- After a salvage's steps, a repeat of one of the old store's batches counts once, and readers get no older version. A folder's replay undoes no later batch that the salvage has.
+- A salvage gets past a rollback whose version is lost, and the job's checks judge its pending batches by the old store's tables.
+- A server no longer publishes a file that it compacted while idle, and that was lost since.
+- A dropped input can be exported however many deployments follow. A late `cancel` leaves a later preview its rows.
+- Under `spark.io.encryption.enabled`, ingest processes encrypt their temporary files too.
+- A salvage gets past lost entries of the batch log, and asks for their pending batches by number. A repeat of a published one is refused, if a kept version has its id.
+- A salvage keeps the answers of costly maps since the backup, and the sizes with which `shrinksAtMost` compares.
+- `approve` refuses a deployment's hold that an old rollback has closed, instead of succeeding without effect.
+- `restore --salvage` writes deletes, order values and quarantined records, finds the current records beside a lost file, and prints the commands that send it all, each with its batch's options.
+- `repair` finds lost jars, older versions' tables and log entries, lists lost quarantined records, and installs no file that a backup caught half written.
+- A plain copy between a disk and a bucket is told from a missing store.
+- After `restore --salvage`, a lake or `deltaforge:` source asks for `--reload` instead of leaving rows that its table no longer has. If you have salvaged such a store, reload the source once.
+- After `restore --salvage`, a folder or Kafka source goes on where the old store's stood, instead of taking its lines since the backup again, over later batches. If you have salvaged such a store, repeat under new ids what others had done to that source's keys since the backup.
+- `COMMENT ON TABLE` no longer stops the PostgreSQL sink.
+- A REST catalog's stale answer no longer makes the Iceberg sink delete a committed version's files.
+- In SQL, `CASE` also guards the divisions and casts inside a subquery.
+- The Iceberg sink reloads a column that was dropped and added again, keeps an optional column optional, and survives a gateway's 404 and a slow clock. The PostgreSQL sink stays in its schema when its user gets one.
+- SQL binds as in PostgreSQL. Views had wrong rows with `::` or `||` after another operator, chains of `USING`, a star over `USING`, a comma before a join, a quoted default in `CASE` or `COALESCE`, an alias in a `FILTER`, or rankings that differ in a cast.
+- `CASE` guards a subquery, and a grouped view keeps its whole key whatever else it selects.
+- `deploy` refuses a table or column whose letter case changed, which emptied it. A `DECIMAL` that is too narrow for a kept value fails the build.
+- In SQL, a subquery with aggregates may use an outer column outside them, as in `(SELECT SUM(n) - o.qty FROM …)`.
+- In SQL, a subquery under `GROUP BY` no longer reads another column of its group, or is refused for using one, and a `HAVING` may have several. `CASE` also guards a subquery of many rows, and a `SUBSTRING`, inside a subquery. A `CASE` that tests a `NOT NULL` column for null no longer ends in a `VerifyError`.
+- The OpenSearch sink waits for a closed index, and a reload replaces it.
+- A job that fits the executors' heap but not the resident workers', or a link that is reset, no longer gets sound records quarantined. Spark takes a run that the workers cannot finish, or that has no worker left.
+- A run fails, and quarantines nothing, if its heap is also too small for a record that was mapped before.
+- Many records that kill their process are all found and quarantined.
+- With `spark.network.crypto.enabled`, `spark.ssl.rpc.enabled`, `spark.authenticate.enableSaslEncryption` or `spark.io.encryption.enabled`, small runs no longer send rows in the clear. They are then Spark jobs, and slower.
+- A full or hung scratch disk, or a few workers without a route to the store or to a costly map's service, no longer stop versions or `cancel`. A worker whose disk hangs for two minutes ends.
+- A worker that is slow to load a model no longer ends again and again.
+- A server without `--elect` goes on publishing after a moment without threads or heap.
+- Small runs work behind a firewall that drops the workers' ports. Our settings for Spark follow from your `spark.executor.heartbeatInterval` and `spark.task.maxFailures`.
+- A costly map's `concurrency` also holds beside a build, which takes half of it, and beside a frozen leader's executors.
+- `status --check` shows a server's failed run after a restart too, and with the store as its target.
+- Ingest processes that fail as they start no longer stop versions.
+- A map that follows `saved` names the record on which it throws, so that the record can be quarantined.
+- Spark also takes a small run whose job lacks direct memory on the workers, or catches an `OutOfMemoryError` there. Such a job's fallback may have been published: `verify` shows that, and `run --mode full` mends it.
+- A worker could crash at its start, with exit code 134.
+- `cluster up` no longer gives up on an ingest process that poison records end several times in a row, and `node` starts such a process again without a pause.
+- A moment in which no thread can be started no longer leaves a server answering 503, or a source, a sink or a run waiting, until a restart.
 
 ## 0.4.0 (2027-01-10)
 
