@@ -376,3 +376,7 @@ The failure `leader-cut-off` must run under `qa/fault-tests/isolated`, as root a
 
 `qa/benchmarks/run --servers URLS` drives running servers, which need a new store and `--every off`.
 `qa/benchmarks/run spark --master URL` makes the rerun on your own Spark, where every worker needs `qa/benchmarks/target` at the same path.
+
+## Noisy pages on a local cluster, in 0.4.0
+
+On a warm local cluster of 8 workers, noisy pages cost all daemons 12–15 core-seconds a GB in JSON Lines, and 14–17 in WARC. The DataNodes write 3–4% of the pages' bytes. The command is `qa/benchmarks/run recrawl --ignore-noise --pages 12000 --loads cosmeticx6 [--warc]`, on 16 cores. [Thirty machines](noisy-on-thirty.md) have since replaced these figures in the manual.

@@ -181,7 +181,7 @@ during the synthetic crawl, and none during the web crawl.
 Every burst made one run. The first tick is slow, probably because the homes were still fetching the state that the build wrote on other workers.
 The killed daemons' machines stayed up, so their connections were reset at once; a machine that falls silent takes longer to notice.
 
-After those loads, [`damage.py`](../docs/reference/scale.md#repeating-it) made four of the workers each miss the links to 20 peers, and chose another four every minute.
+After those loads, [`damage.py`](../qa/benchmarks/scale/README.md) made four of the workers each miss the links to 20 peers, and chose another four every minute.
 
 | | healthy | damaged | ratio; the limit is 1.5 |
 | --- | --- | --- | --- |

@@ -41,7 +41,7 @@ What it still costs: each change to a hot key's count is a row and a lookup in e
 ## What had to be touched
 
 **Nothing in `engine.run` or `lifecycle`,** and nothing in the Spark runner, the protocol or the command line. The audit, `verify`, signatures, backfill and `explain` all worked the first time.
-The rejected operator of its own tests the claim more directly. It followed [the six steps](../docs/internals/architecture.md#adding-an-operator), took about 20 lines besides the delta rule, and passed 39 seeds each of the random pipelines and edits at once.
+The rejected operator of its own tests the claim more directly. It followed [the six steps](../CONTRIBUTING.md#adding-an-operator), took about 20 lines besides the delta rule, and passed 39 seeds each of the random pipelines and edits at once.
 
 | files | why | expected? |
 | --- | --- | --- |
