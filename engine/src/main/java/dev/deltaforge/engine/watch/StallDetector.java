@@ -69,8 +69,13 @@ final class StallDetector {
       stalledSamples++;
     }
     stalledAtLook = moved || looks ? stalledSamples : stalledAtLook;
-    double limit = Math.max(LEAST_LIMIT.toNanos(), (double) BUDGETS * budgetNanos);
+    double limit = limitNanos(budgetNanos);
     return stalled().toNanos() > limit + monitor.stepsInKey() * BUDGETS_A_ROW * budgetNanos;
+  }
+
+  /** Returns how long one call of the job's code may take. */
+  static double limitNanos(long budgetNanos) {
+    return Math.max(LEAST_LIMIT.toNanos(), (double) BUDGETS * budgetNanos);
   }
 
   static boolean isAnySettingUp() {

@@ -1,6 +1,13 @@
 package dev.deltaforge.engine.watch;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
@@ -9,10 +16,17 @@ import java.util.concurrent.locks.LockSupport;
  * a task that runs beside it is not alone.
  */
 final class StrayWork {
-  /** Some threads never leave the job's code. */
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
+  /** Some threads never leave the job's code, so they are awaited only while one computes. */
+  private static final long QUIET_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A thread that only wakes now and then needs longer than that to use this much CPU time. */
+  private static final long LEAST_WORK_NANOS = QUIET_NANOS / 50;
 
   private static final AtomicBoolean MAY_EXIST = new AtomicBoolean();
+
+  /** These have outlasted any sound record's work, and prolong no later wait. */
+  private static final Set<Thread> ENDLESS =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   private StrayWork() {}
 
@@ -20,15 +34,30 @@ final class StrayWork {
     MAY_EXIST.set(true);
   }
 
-  /** Call it while no task runs. */
-  static void awaitEnd(Runnable checkWanted) {
+  /** Call it while no task runs. It waits at most as long as a task may wait for such a thread. */
+  static void awaitEnd(Duration recordBudget, Runnable checkWanted) {
     if (!MAY_EXIST.getAndSet(false)) {
       return;
     }
+    Map<Thread, Long> cpuNanos = new HashMap<>();
     long start = System.nanoTime();
-    while (System.nanoTime() - start < LONGEST_WAIT.toNanos()
-        && !Thread.currentThread().isInterrupted()
-        && JobPools.threads().stream().anyMatch(JobFrames::runsOnlyTheJob)) {
+    long lastWork = start;
+    while (System.nanoTime() - lastWork < QUIET_NANOS && !Thread.currentThread().isInterrupted()) {
+      List<Thread> strays = JobPools.threads().stream().filter(JobFrames::runsOnlyTheJob).toList();
+      if (strays.isEmpty()) {
+        return;
+      } else if (System.nanoTime() - start > StallDetector.limitNanos(recordBudget.toNanos())) {
+        ENDLESS.addAll(strays);
+        return;
+      }
+      for (Thread stray : strays) {
+        long used = ManagementFactory.getThreadMXBean().getThreadCpuTime(stray.getId());
+        if (used - cpuNanos.computeIfAbsent(stray, first -> used) > LEAST_WORK_NANOS
+            && !ENDLESS.contains(stray)) {
+          cpuNanos.put(stray, used);
+          lastWork = System.nanoTime();
+        }
+      }
       checkWanted.run();
       LockSupport.parkNanos(Watchdog.PERIOD_NANOS);
     }

@@ -90,7 +90,7 @@ public record TaskSupervisor(
 
   /** {@code earlier} is what ended the attempt before, or null. */
   private <R> R isolated(Supplier<R> attempt, Runnable release, Throwable earlier) {
-    StrayWork.awaitEnd(checkWanted);
+    StrayWork.awaitEnd(recordBudget, checkWanted);
     Throwable last = earlier;
     for (int tries = 1; ; tries++) {
       try {

@@ -94,8 +94,13 @@ class CaughtLackOfMemoryTest {
     checkIsParsed(handOver);
   }
 
-  @Test
-  void aTaskIsNotAloneWhileAnEarlierOnesThreadHoldsTheHeap() throws IOException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "for (int i = 0; i < 10; i++) java.util.concurrent.locks.LockSupport.parkNanos(100_000_000);",
+        "for (long start = System.nanoTime(); System.nanoTime() - start < 14e9; ) {}"
+      })
+  void aTaskIsNotAloneWhileAnEarlierOnesThreadHoldsTheHeap(String work) throws IOException {
     checkIsParsed(
         """
         var started = new java.util.concurrent.Semaphore(0);
@@ -103,7 +108,7 @@ class CaughtLackOfMemoryTest {
         if (isFirst) {
           new Thread(() -> {
             started.release();
-            for (int i = 0; i < 10; i++) java.util.concurrent.locks.LockSupport.parkNanos(100_000_000);
+            %s
             Outside.mkdir(note.id() + "free");
           }).start();
           started.acquire();
@@ -115,7 +120,8 @@ class CaughtLackOfMemoryTest {
           }).get();
         } catch (java.util.concurrent.ExecutionException e) {
           return note;
-        }""");
+        }"""
+            .formatted(work));
   }
 
   @ParameterizedTest
