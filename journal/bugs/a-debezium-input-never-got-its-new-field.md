@@ -10,4 +10,4 @@
 
 **Test.** `KafkaSourceIT.aFieldThatATablesEarlierEventsDidNotFillStopsTheSource`.
 
-**Cost.** A new field needs a reload or a snapshot, also in a preview. A cutover does not wait for that, so one that comes first has the nulls, beside a stopped source.
+**Cost.** A new field needs a reload or a snapshot, also in a preview. [The cutover waits for that](a-cutover-published-a-debezium-inputs-unfilled-field.md).

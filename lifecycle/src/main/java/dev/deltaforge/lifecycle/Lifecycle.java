@@ -63,7 +63,7 @@ public final class Lifecycle implements Phases {
   @Override
   public RunPhase aroundAttempts() {
     return RunPhase.NONE
-        .then(start -> !start.job().graph().checks().isEmpty(), Checks::around)
+        .then(Checks::applyTo, Checks::around)
         .then(
             start -> quarantinesAutomatically || start.has(Batch.Kind.QUARANTINE),
             (start, rest) -> new AutoQuarantine(start, poison, suspects, rest).run())

@@ -1,21 +1,53 @@
 package dev.deltaforge.kafka;
 
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.connect.source.Intake;
+import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.json.Json;
+import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
  * Stops a table's source once its input has a field that some of the taken events did not fill,
  * since the rows that have not changed since then lack its values. A waiting job's field counts, so
- * that the reload can come before its cutover. A mark has the fields that all events have filled.
+ * that the reload can come before its cutover. A mark has the fields that all events have filled,
+ * and the position has their schema version, for which the cutover waits.
  */
 final class FilledFields {
   private static final String FILLED = "filled fields";
 
   private FilledFields() {}
+
+  /** Returns the position that holds once {@link #check} has passed. Call this before that. */
+  static Map<String, String> addedTo(
+      Map<String, String> position, Intake intake, MessageFormat format) {
+    Map<String, String> all = new HashMap<>(position);
+    all.compute(
+        Intake.FILLED_SCHEMA,
+        (key, old) -> format.isDebezium() ? "" + intake.schemaVersion() : null);
+    return all;
+  }
+
+  /** For a quiet topic, which has no batch that would check the fields. */
+  static void checkWithoutMessages(Intake intake, MessageFormat format, Offsets from)
+      throws IOException {
+    Map<String, String> position = addedTo(intake.position(), intake, format);
+    var marks = new BatchMarks(intake::mark);
+    if (format.isDebezium()) {
+      check(intake.fields(), format, from, marks);
+    }
+    if (!position.equals(intake.position())) {
+      // Only a batch brings a position to a version.
+      intake.accept(SourceBatch.ofFiles(position, List.of(), checksums -> marks.added()));
+    } else if (!marks.added().isEmpty()) {
+      intake.note(position, marks.added());
+    }
+  }
 
   /** {@code kept} are the fields that the events after these offsets will fill. */
   static void check(Shape.Struct kept, MessageFormat format, Offsets from, BatchMarks marks) {

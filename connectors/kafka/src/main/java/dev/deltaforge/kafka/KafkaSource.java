@@ -149,13 +149,9 @@ final class KafkaSource implements Source {
       throws IOException, InterruptedException, ExecutionException {
     Offsets from = startOf(intake, topic);
     checkPosition(intake, topic, from, to);
-    if (format.isDebezium() && intake.rewind().isEmpty() && !intake.position().isEmpty()) {
-      // A quiet topic has no batch that would check this.
-      var marks = new BatchMarks(intake::mark);
-      FilledFields.check(intake.fields(), format, from, marks);
-      if (!marks.added().isEmpty()) {
-        intake.note(intake.position(), marks.added());
-      }
+    long caughtUpMillis = caughtUpMillis(intake.position());
+    if (intake.rewind().isEmpty() && !intake.position().isEmpty()) {
+      FilledFields.checkWithoutMessages(intake, format, from);
     }
     var compaction =
         new TombstoneGuard(
@@ -163,8 +159,7 @@ final class KafkaSource implements Source {
             topic,
             new Gaps(brokers, settings.topic(), leaders),
             format,
-            new TombstoneGuard.Start(
-                from, startMillis, caughtUpMillis(intake.position()), leaders.elections()));
+            new TombstoneGuard.Start(from, startMillis, caughtUpMillis, leaders.elections()));
     if (intake.rewind().isPresent()) {
       rewind(intake, topic, from, to, compaction);
     } else if (intake.position().isEmpty() || !reader.isAt(from) || !to.next().equals(lastEnds)) {
@@ -320,7 +315,14 @@ final class KafkaSource implements Source {
       if (!intake.position().entrySet().containsAll(batch.to().position().entrySet())) {
         Map<String, String> position =
             compaction.notes().addedTo(LastMessageHashes.positionAfter(intake.position(), batch));
-        MessageLines.accept(intake, format, at, batch, hasGap, position, marks);
+        MessageLines.accept(
+            intake,
+            format,
+            at,
+            batch,
+            hasGap,
+            FilledFields.addedTo(position, intake, format),
+            marks);
       }
       at = batch.to();
       isLast = batch.isLast();

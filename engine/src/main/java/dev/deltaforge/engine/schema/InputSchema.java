@@ -209,6 +209,12 @@ public record InputSchema(
     return SchemaEvolution.hasAllFields(current(), other);
   }
 
+  /** As {@link #hasAllFieldsOf}, for the batches of a version. True if it is another store's. */
+  public boolean hadAllFieldsOf(int version, Shape.Struct other) {
+    int lasting = isAbandonedBefore(version, number()) ? abandoned.get(version) : version;
+    return version >= versions.size() || SchemaEvolution.hasAllFields(versions.get(lasting), other);
+  }
+
   /** Returns false once a field has been dropped. */
   public boolean hasAllFieldsOfEveryVersion() {
     return IntStream.range(0, versions.size())

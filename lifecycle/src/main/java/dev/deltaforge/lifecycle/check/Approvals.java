@@ -19,6 +19,10 @@ record Approvals(List<Holds.Entry> entries) {
     return findingsOn(table).anyMatch(it -> it.digest().equals(table.digest().hex()));
   }
 
+  boolean cover(FailedCheck finding) {
+    return entries.stream().anyMatch(it -> it.hold().contents().contains(finding.content()));
+  }
+
   /** Returns the hashes of the table's approved rows. */
   Set<Long> rowsOf(Table table) {
     Set<Long> hashes = new HashSet<>();

@@ -78,6 +78,11 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
     }
   }
 
+  /** Returns whether a run needs {@link #around}. */
+  public static boolean applyTo(Start start) {
+    return !start.job().graph().checks().isEmpty() || SourceFields.isNew(start.job(), start.base());
+  }
+
   /** The phase around a run. What a held run has paid for costly maps is kept for the next. */
   public static RunResult around(Start start, Function<Start, RunResult> rest) {
     try {
@@ -105,7 +110,8 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
    *     the job's checks count
    */
   public RunResult enforce(RunResult result, int batches, Supplier<String> candidate) {
-    if (job.graph().checks().isEmpty() && candidate == null) {
+    var fields = new SourceFields(store, base, job, batches);
+    if (job.graph().checks().isEmpty() && candidate == null && fields.areFilled()) {
       return result;
     }
     long inputVersion = base.inputVersion() + batches;
@@ -115,7 +121,7 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
     Passed before = passedBy(base, store);
 
     Passed after = new Passed(job.identity(), new HashMap<>(), new HashSet<>());
-    List<FailedCheck> failed = new ArrayList<>();
+    List<FailedCheck> failed = new ArrayList<>(fields.findings(approvals));
     List<Table> tables = result.tables(job.graph());
     for (Check check : job.graph().checks()) {
       Table table = named(check.table(), tables).orElseThrow();
@@ -149,9 +155,10 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
       throw hold(
           inputVersion, failed, approvals, shown, candidate == null ? null : candidate.get());
     }
-    return job.graph().checks().isEmpty()
-        ? result
-        : result.withState(PASSED.savedIn(result.state(), after));
+    return fields.waivedIn(
+        job.graph().checks().isEmpty()
+            ? result
+            : result.withState(PASSED.savedIn(result.state(), after)));
   }
 
   private String summaryOf(List<Table> tables) {

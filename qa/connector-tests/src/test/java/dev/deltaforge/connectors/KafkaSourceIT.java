@@ -4,15 +4,24 @@ import static dev.deltaforge.protocol.SyncRequest.Consent.MISSING;
 import static dev.deltaforge.protocol.SyncRequest.Consent.OVERWRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.faults.product.Shell;
+import dev.deltaforge.lifecycle.Lifecycle;
+import dev.deltaforge.lifecycle.deploy.DeploymentRunner;
+import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.protocol.SyncRequest.Consent;
 import dev.deltaforge.protocol.json.Json;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.SourceMove;
@@ -656,13 +665,10 @@ class KafkaSourceIT {
     library.deployBooksOf("String id, java.util.Optional<String> text");
     stops("[text]", "--reload", "absent=");
     add(Map.of("format", "debezium", "absent", "text"));
-    if (!way.equals("way back")) {
-      assertThat(library.service.buildDeployment(status -> {})).isPresent();
-    }
     switch (way) {
       case "reload" -> {
         stops("[text]");
-        assertThat(synced(Resume.RELOAD)).isEqualTo("a=1");
+        synced(Resume.RELOAD);
       }
       case "snapshot" -> {
         add(Map.of("format", "debezium", "skip", "0:0"));
@@ -672,7 +678,11 @@ class KafkaSourceIT {
         synced(Resume.RELOAD, MISSING);
       }
       case "way back" -> library.deployBooksOf("String id");
-      default -> {}
+      default -> synced(Resume.NONE);
+    }
+    if (!way.equals("way back")) {
+      assertThat(library.service.buildDeployment(status -> {})).isPresent();
+      assertThat(published().equals("a=1")).isEqualTo(way.equals("reload"));
     }
     for (String id : List.of("b", "c")) {
       send(0, id, INSERT.formatted(book(id, "2")));
@@ -680,19 +690,71 @@ class KafkaSourceIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"stopped", "never read again", "removed", "approved", "pending"})
+  void noCutoverPublishesAFieldThatATablesEarlierEventsDidNotFill(String source) throws Exception {
+    library.deployBooksOf("String id");
+    if (source.equals("pending")) {
+      library.publish("a", null);
+    }
+    add(Map.of("format", "debezium"));
+    send(0, "a", INSERT.formatted(book("a", "1")));
+    library.syncSource("in", null);
+    if (!source.equals("pending")) {
+      published();
+    }
+
+    library.deployBooksOf("String id, java.util.Optional<String> text");
+    switch (source) {
+      case "stopped" -> stops("[text]");
+      case "removed" -> library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
+      case "approved" -> approve(heldCutover());
+      default -> {}
+    }
+    heldCutover();
+
+    add(Map.of("format", "debezium"));
+    library.service.syncConnector(
+        ConnectorSpec.Kind.SOURCE,
+        "in",
+        SyncRequest.of(Resume.RELOAD).confirming(Consent.OVERWRITE));
+    approve(heldCutover());
+    heldCutover();
+    published();
+    assertThat(cutOver().mode()).isNotEqualTo(Mode.NONE);
+    assertThat(library.export().get("books"))
+        .singleElement()
+        .satisfies(row -> assertThat(row.path("text").asText()).isEqualTo("1"));
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "a cutover does not ask the sources",
-      withExceptions = AssertionError.class)
-  void noCutoverPublishesAFieldThatATablesEarlierEventsDidNotFill() throws Exception {
+  void aJobThatIsLiveAtOnceWaitsForTheReloadToo() throws Exception {
+    library.deployBooksOf("String id");
+    add(Map.of("format", "debezium"));
+    send(0, "a", INSERT.formatted(book("a", "1")));
+    library.syncSource("in", null);
+
+    library.deployBooksOf("String id, java.util.Optional<String> text");
+    assertThatThrownBy(this::published).hasMessageContaining("source 'in'");
+    assertThat(synced(Resume.RELOAD)).isEqualTo("a=1");
+  }
+
+  @Test
+  void aRemovedSourcesFieldsStayEmptyAfterOneApproval() throws Exception {
     library.deployBooksOf("String id");
     add(Map.of("format", "debezium"));
     send(0, "a", INSERT.formatted(book("a", "1")));
     synced(Resume.NONE);
+    library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
 
     library.deployBooksOf("String id, java.util.Optional<String> text");
-    stops("[text]");
-    assertThat(library.service.buildDeployment(status -> {})).as("the cutover").isEmpty();
+    approve(heldCutover());
+    cutOver();
+    library.deployBooksOf(
+        "String id, java.util.Optional<String> text, java.util.Optional<Long> size");
+    assertThat(heldCutover().text()).contains("is removed");
+    library.deployBooksOf("String id,\n java.util.Optional<String> text");
+    assertThat(cutOver().mode()).isNotEqualTo(Mode.NONE);
   }
 
   @Test
@@ -1382,6 +1444,31 @@ class KafkaSourceIT {
             Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(before)))
         .all()
         .get();
+  }
+
+  /** Builds the newest job as a server does, but gives up if that is held. */
+  private RunReport cutOver() {
+    Store store = library.store;
+    Runner runner = library.service.runner();
+    var builds =
+        new DeploymentRunner(store, Lifecycle.engine(store, runner), runner, runner, () -> false);
+    builds.stop();
+    return builds.buildInBackground(status -> {}).orElse(Engine.idleAt(store.head()));
+  }
+
+  private Hold heldCutover() {
+    long before = library.store.head().number();
+    Throwable unused = catchThrowable(this::cutOver);
+    assertThat(library.store.head().number()).as("the newest version").isEqualTo(before);
+    List<Hold> holds = new Deployments(library.store).holds(library.store.head());
+    assertThat(holds)
+        .singleElement()
+        .satisfies(it -> assertThat(it.text()).contains("A check holds", "source 'in'"));
+    return holds.get(0);
+  }
+
+  private void approve(Hold hold) {
+    new Deployments(library.store).approve(hold.id());
   }
 
   private void stops(String... words) {

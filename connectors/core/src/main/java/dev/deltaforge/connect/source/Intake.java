@@ -7,6 +7,7 @@ import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.SyncRequest.Consent;
 import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.metadata.SourceMarks.Mark;
+import dev.deltaforge.store.model.SourcePoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,9 @@ public interface Intake {
    * reload undoes it, and its earlier values are not kept.
    */
   String LASTING = SourceMarks.LASTING;
+
+  /** A position's key for the {@link #schemaVersion} whose fields all taken records have got. */
+  String FILLED_SCHEMA = SourcePoint.FILLED_SCHEMA;
 
   /** Returns the input that gets the records. */
   Input<?> input();

@@ -8,6 +8,7 @@ import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -33,6 +34,12 @@ public record SourcePoint(
 
   /** A restore has left out some of the batches that the source's position rests on. */
   public static final SourcePoint UNKNOWN = new SourcePoint(-1, Map.of(), false, null, List.of());
+
+  /**
+   * A position's key for the schema version whose fields all of the source's records have got. A
+   * job with further fields does not go live until a batch has moved it on.
+   */
+  public static final String FILLED_SCHEMA = "filled_schema";
 
   private static final String FIELD = "sources";
 
@@ -97,6 +104,11 @@ public record SourcePoint(
       // A saved report is parsed text, whose small numbers are not equal to longs.
       report.set(FIELD, Json.WIRE.read(Json.WIRE.write(points), JsonNode.class));
     }
+  }
+
+  /** See {@link #FILLED_SCHEMA}. */
+  public Optional<Integer> filledSchema() {
+    return Optional.ofNullable(position.get(FILLED_SCHEMA)).map(Integer::valueOf);
   }
 
   SourcePoint undoing(SourcePoint later) {

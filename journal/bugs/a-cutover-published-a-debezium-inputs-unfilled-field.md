@@ -1,0 +1,23 @@
+# A cutover published a Debezium input's unfilled field
+
+**Found by** an independent trial of [the fix that stops the source](a-debezium-input-never-got-its-new-field.md).
+
+**How it showed.** A deployment added a field, and the source stopped and asked for a reload. The new job went live meanwhile, with null in every older row.
+
+**Cause.** Only the source knew which fields its events had filled, and a cutover did not ask it.
+
+**Fix.** The position names the schema version whose fields all taken events have filled, so each version records it. A job's first version is held, as by a check, while that version's point or a pending batch's lacks one of the job's fields. That covers a cutover, a job that is live at once, and one that replaces a job which cannot be loaded.
+All evidence is in the logs, so a kill, a paused source or the lack of a server changes nothing. The next version after the reload ends the hold.
+
+| option | why not |
+| --- | --- |
+| Hold while the source's status shows its stop | A source that has not read since the deployment shows none, and a reload ends the stop before a version has its rows |
+| Read the source's marks in the cutover | They may be damaged, and a note changes them without a version, so nothing would wake the held build |
+| Let a removed source hold nothing | To remove it and add it again is how it gets `absent` or `skip`, so the cutover would slip in between |
+| Let any approval lift the hold | An approval of `deploy --hold`, given while the reload was pending, would publish the nulls. So it counts only for a removed source |
+| Hold for chained and lake sources too | They fill the field by themselves in their next batch. Scripts that deploy, run and then sync would fail at the run |
+
+**Test.** In `KafkaSourceIT`, `noCutoverPublishesAFieldThatATablesEarlierEventsDidNotFill`, `aJobThatIsLiveAtOnceWaitsForTheReloadToo` and `aRemovedSourcesFieldsStayEmptyAfterOneApproval`.
+
+**Cost.** A Debezium source makes one empty batch for each change of its input's schema, and one after the upgrade. A job with a new field goes live only after a run has published the reload, or that batch if `absent` names the field. A removed source costs one approval. Other runs read nothing more.
+A rollback to before the reload brings back the records as they were, without the field.
