@@ -21,3 +21,18 @@ The cause lies wholly in the reader, whose `ArrowScan` binds to `table_metadata.
 **Test.** In `IcebergSinkIT`, `aFieldThatWasOptionalStaysSoForTheOlderTags` and `aReplacedColumnLeavesNoTagThatAFilterWouldMisread`. A script in `qa/defects/sinks` filters with pyiceberg.
 
 **Cost.** A retyped column ends its table's history for every reader. A user's tag stays as it is if an earlier release has replaced its column, or if it is made while that step runs.
+
+## A tag whose column 0.4.0 has replaced
+
+We tried to mend that in the upgrade, on a table that pyiceberg 0.11.1 wrote: `size` was a `long` with the id 2 in the tag, and is a `double` with the id 3 now. Each edit of the metadata was read with the filter `size = 1`, which one row matches in both.
+
+| edit | rows in the tag | rows in `main` |
+| --- | --- | --- |
+| none | 0 | 1 |
+| a name mapping from `size` to the id 3 | 0 | 1 |
+| the newest schema's id on the tag's snapshot | 0 | 1 |
+| the old column kept under another name | 0 | 1 |
+| the id 2 back in the newest schema | 1 | 0 |
+
+The reader takes one id for a name, from the newest schema, and a file that lacks it has only nulls. So no metadata serves both. What is left is to rewrite the tagged files or to remove the tag, and either ends the snapshot that the user asked to keep.
+To filter after the read, as in `scan(snapshot_id=…).to_arrow().filter(…)`, gives the right row, and the upgrade's steps say so. `IcebergSinkIT.aUsersTagWhoseColumnWasReplacedEarlierCanBeFiltered` is expected to fail.
