@@ -1,6 +1,7 @@
 package dev.deltaforge.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.format.DateTimeFormatter.ISO_DATE;
 
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.protocol.json.Json;
@@ -11,6 +12,7 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.ValueRange;
 import java.util.Base64;
@@ -56,8 +58,13 @@ record ConnectType(
       ValueRange.of(
           LocalDate.of(-4713, 11, 24).toEpochDay(), LocalDate.of(5874897, 12, 31).toEpochDay());
 
-  /** What Debezium sends for an infinite timestamp, in any unit. */
-  private static final Set<String> INFINITE = Set.of("9223372036825200000", "-9223372036832400000");
+  /** What Debezium sends for an infinite timestamp. The ends of a long also stand for overflows. */
+  private static final Set<String> INFINITE =
+      Set.of(
+          "9223372036825200000",
+          "-9223372036832400000",
+          Long.toString(Long.MAX_VALUE),
+          Long.toString(Long.MIN_VALUE));
 
   private static final String JSON = "io.debezium.data.Json";
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
@@ -247,7 +254,7 @@ record ConnectType(
   private String converted(JsonSpan value, Shape shape, ConnectorSettings settings)
       throws IOException {
     if (unit != null && INFINITE.contains(value.text())) {
-      throw new IOException("has an infinite timestamp, which no field can hold");
+      throw new IOException("has an infinite timestamp, or one too far off for Debezium to send");
     } else if (unit != null && NUMBERS.contains(shape)) {
       return count(value, unit, settings.timeUnit());
     } else if (unit != null && name.endsWith("Timestamp")) {
@@ -272,10 +279,24 @@ record ConnectType(
           decimal(value.required("value"), Integer.parseInt(value.text("scale")), shape);
       case "io.debezium.time.Date", "org.apache.kafka.connect.data.Date" ->
           date(Long.parseLong(value.text()), shape);
-      case "io.debezium.time.IsoTimestamp" ->
-          shape == Shape.Scalar.INSTANT
-              ? "\"" + settings.inZone(Instant.parse(value.text())) + "\""
-              : null;
+      case "io.debezium.time.IsoDate" -> {
+        String day = date(LocalDate.parse(value.text(), ISO_DATE).toEpochDay(), shape);
+        yield shape == Shape.Scalar.DATE ? day : null;
+      }
+      case "io.debezium.time.IsoTimestamp" -> {
+        Instant sent = Instant.parse(value.text());
+        requireFinite(LocalDate.ofInstant(sent, ZoneOffset.UTC).toEpochDay());
+        yield shape == Shape.Scalar.INSTANT ? "\"" + settings.inZone(sent) + "\"" : null;
+      }
+      case "io.debezium.time.IsoTime" -> {
+        if (value.text().equals("00:00:00Z")) {
+          throw new DoubtException(
+              "has the time 00:00, which under time.precision.mode=isostring also stands for 24:00",
+              "Leave that field out of the input, or give the connector another mode and declare the field as a long. Then "
+                  + KafkaErrors.START_FROM_TABLE);
+        }
+        yield null;
+      }
       case JSON -> shape instanceof Shape.Scalar ? null : json(value.text());
       default -> {
         requirePlain(shape);
@@ -311,10 +332,14 @@ record ConnectType(
     }
   }
 
-  private static String date(long day, Shape shape) throws IOException {
+  private static void requireFinite(long day) throws IOException {
     if (!DAYS.isValidValue(day)) {
       throw new IOException("has an infinite date, which no field can hold");
     }
+  }
+
+  private static String date(long day, Shape shape) throws IOException {
+    requireFinite(day);
     return NUMBERS.contains(shape) ? null : "\"" + LocalDate.ofEpochDay(day) + "\"";
   }
 

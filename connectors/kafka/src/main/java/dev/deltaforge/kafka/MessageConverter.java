@@ -160,8 +160,8 @@ final class MessageConverter {
       requireAllColumns(row.value());
       requireFlatArrays(event);
       boolean changesKey = change.message.headers().lastHeader("__debezium.oldkey") != null;
-      if (!format.takesNulls() && event.mayOmitLargeValues(changesKey)) {
-        requireTrueNulls(row);
+      if (!format.takesNulls()) {
+        requireTrueNulls(row, event.mayOmitLargeValues(changesKey));
       }
       if (!format.skipsPartialUpdates()) {
         requireOldRow(event);
@@ -184,11 +184,21 @@ final class MessageConverter {
   }
 
   /** A sound event can have the same bytes, so it must not be skipped as a partial update. */
-  private void requireTrueNulls(Payload row) throws DoubtException {
+  private void requireTrueNulls(Payload row, boolean mayOmitLargeValues) throws DoubtException {
     for (Map.Entry<String, JsonSpan> column : row.value().fields().entrySet()) {
       String name = column.getKey();
       Shape shape = column.getValue().isNull() ? lines.shapeOf(name) : null;
-      if (shape != null && row.type().child(name).mayLackPlaceholder(shape)) {
+      if (shape == null) {
+        continue;
+      }
+      ConnectType type = row.type().child(name);
+      if (type.name().equals("io.debezium.time.NanoTimestamp")) {
+        throw new DoubtException(
+            "has null in the column '%s', which Debezium also sends for a timestamp in nanoseconds before 1677 or after 2262"
+                .formatted(name),
+            "If the column can have those, give the connector time.precision.mode=isostring, and then %s. Otherwise %s"
+                .formatted(KafkaErrors.START_FROM_TABLE, KafkaErrors.addAgainWith("nulls=take")));
+      } else if (mayOmitLargeValues && type.mayLackPlaceholder(shape)) {
         throw new DoubtException(
             "has null in the column '%s', which Debezium also sends for an unchanged large value"
                 .formatted(name),

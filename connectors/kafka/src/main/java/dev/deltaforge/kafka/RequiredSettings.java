@@ -32,12 +32,11 @@ final class RequiredSettings {
           new Rule(
               "time.precision.mode",
               "adaptive",
-              "times are cut to milliseconds",
+              "times are cut to milliseconds, or far ones become null",
               "adaptive_time_microseconds",
               "adaptive",
               "isostring",
-              "microseconds",
-              "nanoseconds"),
+              "microseconds"),
           new Rule(
               "value.converter",
               "",

@@ -266,6 +266,50 @@ class MessageConverterTest {
         .hasMessageContaining("infinite");
   }
 
+  /** The values are those of Debezium 3.7. */
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {
+        "int64,MicroTimestamp,9223372036854775807,infinite",
+        "int64,MicroTimestamp,-9223372036854775808,infinite",
+        "int64,NanoTimestamp,9223372036854775807,infinite",
+        "int64,NanoTimestamp,null,nulls=take",
+        "string,IsoTimestamp,'+292278994-08-16T23:00:00Z',infinite",
+        "string,IsoTimestamp,'-292275055-05-16T23:00:00Z',infinite",
+        "string,IsoDate,'+5877611-06-21Z',infinite",
+        "string,IsoDate,'-5877611-06-22Z',infinite",
+        "string,IsoTime,'00:00:00Z',24:00"
+      })
+  void aTimeThatMayStandForAnotherIsNotTaken(String type, String name, String value, String word) {
+    String schema = "'type':'%s','name':'io.debezium.time.%s'".formatted(type, name);
+    assertThatThrownBy(() -> typed("text", schema, value)).hasMessageContaining(word);
+  }
+
+  @Test
+  void isoDatesAndTimesFillTheirFields() {
+    record Sale(long id, LocalDate day, Instant at, String text) {}
+    Input<Sale> input = Input.of("sales", Sale.class, "id");
+    var options =
+        Map.of(
+            "format",
+            "debezium",
+            "settings",
+            RequiredSettingsTest.SOUND,
+            "absent",
+            "day,at,text",
+            "time.zone",
+            "UTC");
+    converter = new MessageConverter(input, input.shape(), MessageFormat.of(options));
+    String iso = "'type':'string','name':'io.debezium.time.Iso%s'";
+
+    assertThat(typed("day", iso.formatted("Date"), "'2027-01-05Z'")).endsWith("'2027-01-05'}");
+    assertThat(typed("day", iso.formatted("Date"), "'-0043-03-15Z'")).endsWith("'-0043-03-15'}");
+    assertThat(typed("text", iso.formatted("Time"), "'23:59:59Z'")).endsWith("'23:59:59Z'}");
+    assertThat(typed("at", iso.formatted("Timestamp"), "'+294276-12-31T23:59:59Z'"))
+        .endsWith("'+294276-12-31T23:59:59Z'}");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"'op':'u','after':{'id':1,'text':'a'}", "'op':'d'"})
   void anUpdateOrADeleteNeedsItsOldRow(String change) {

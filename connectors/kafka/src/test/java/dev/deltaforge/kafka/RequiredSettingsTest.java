@@ -26,6 +26,7 @@ class RequiredSettingsTest {
     "errors.tolerance,all,errors.tolerance=none",
     "snapshot.mode,no_data,snapshot.mode=initial",
     "time.precision.mode,connect,time.precision.mode=adaptive",
+    "time.precision.mode,nanoseconds,time.precision.mode=adaptive",
     "value.converter,,value.converter=org",
     "value.converter.replace.null.with.default,,replace.null.with.default=false",
     "value.converter.schemas.enable,false,value.converter.schemas.enable=true",
