@@ -429,26 +429,108 @@ class SalvageStepsTest extends SourceCase {
     assertThat(published(restored)).isEqualTo("a=1 b=2");
   }
 
-  @Test
-  void aBatchThatOnlyAVersionStillHasCountsOnce() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBatchThatOnlyAVersionStillHasCountsOnce(boolean logEndsAtTheBackup) throws IOException {
     take("1.jsonl", "a=1");
     json("backup", store, backup);
-    publish(store, "b=0");
-    json("submit", store, file("b=1"), "--id=first");
-    Path entry = lastEntry();
-    json("run", store);
-    Files.delete(entry);
-    // As the error about a missing last entry advises.
-    try (var witnesses =
-        Files.newDirectoryStream(entry.getParent(), ".won-" + entry.getFileName() + "-*")) {
-      Files.delete(witnesses.iterator().next());
+    if (!logEndsAtTheBackup) {
+      publish(store, "b=0");
     }
+    json("submit", store, file("b=1"), "--id=first");
+    json("run", store);
+    loseLastEntryAndItsWitness();
 
     follow(salvageSteps(), task -> {});
 
+    assertThat(synced(restored)).isEqualTo("a=1 b=1");
     publish(restored, "b=2");
     run("submit", restored, file("b=1"), "--id=first").failed(2, "that batch stands");
     assertThat(published(restored)).isEqualTo("a=1 b=2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSourceWhosePositionWentWithTheLogsEndUndoesNothing(boolean isDeleted) throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    take("2.jsonl", "b=1");
+    Path ofSource = lastEntry();
+    publish(store, "b=5");
+    if (isDeleted) {
+      loseLastEntryAndItsWitness();
+      loseLastEntryAndItsWitness();
+    } else {
+      Files.write(lastEntry(), new byte[0]);
+      Files.write(ofSource, new byte[0]);
+    }
+    Path out = folder.resolve("out");
+
+    JsonNode report = json("restore", backup, restored, "--catch-up-from", store, "--salvage", out);
+    json("restore", backup, restored, "--no-catch-up");
+    follow(report.at("/resend/steps"), task -> {});
+
+    sync(restored).failed(2, "a salvage", "--replay");
+    assertThat(published(restored)).isEqualTo("a=1 b=5");
+  }
+
+  /** As the error about a missing last entry advises. */
+  private void loseLastEntryAndItsWitness() throws IOException {
+    Path entry = lastEntry();
+    Files.delete(entry);
+    try (var witnesses =
+        Files.newDirectoryStream(entry.getParent(), ".won-" + entry.getFileName() + "-*")) {
+      for (Path witness : witnesses) {
+        Files.delete(witness);
+      }
+    }
+  }
+
+  @Test
+  void stepsThatAreTakenAgainUndoNothing() throws IOException {
+    take("1.jsonl", "a=1");
+    json("quarantine", store, "a");
+    json("run", store);
+    json("backup", store, backup);
+    publish(store, "a=2 b=1 q=1");
+    Path entry = lastEntry();
+    json("quarantine", store, "q");
+    json("run", store);
+    json("submit", store, file("b=2 c=1 q=2"));
+    Files.delete(entry);
+    JsonNode steps = salvageSteps();
+    follow(steps, task -> {});
+    json("quarantine", restored, "a");
+
+    follow(steps, task -> {});
+
+    assertThat(published(restored)).isEqualTo("b=2 c=1 q=2");
+  }
+
+  @Test
+  void norDoesAReplayAmongThem() throws IOException {
+    loseABatch();
+    JsonNode steps = salvageSteps();
+    assertThat(steps.toString()).contains("--replay");
+    follow(steps, task -> {});
+    publish(restored, "b=2");
+
+    follow(steps, task -> {});
+
+    assertThat(synced(restored)).isEqualTo("a=1 b=2 c=1");
+  }
+
+  @Test
+  void aRepeatAfterTheHandOverGivesTheStepsAgainOrFails() throws IOException {
+    correctAFile();
+    json("submit", store, file("lost=1"));
+    loseUploads();
+    JsonNode steps = salvageSteps();
+
+    assertThat(salvageSteps()).isNotEmpty().isEqualTo(steps);
+
+    run("restore", backup, restored, "--catch-up-from", store, "--take-over")
+        .failed(2, "by a salvage", "resend.json");
   }
 
   enum ItsVersion {

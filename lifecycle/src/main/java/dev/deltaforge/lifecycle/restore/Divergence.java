@@ -23,6 +23,11 @@ public final class Divergence {
   public static void findLacking(Store old, Store restored, Consumer<String> lacking) {
     try {
       lacking(old, restored).forEach(it -> lacking.accept("batch '" + it.id() + "'"));
+      // A log that has lost its end stops short of the newest version.
+      long published = Damage.unlessDamaged(() -> old.head().inputVersion()).orElse(0L);
+      if (published > Math.max(old.accepted(), restored.accepted())) {
+        lacking.accept("the batches after input version " + old.accepted());
+      }
     } finally {
       findLackingChanges(old, restored, lacking);
     }

@@ -34,6 +34,7 @@ import java.util.TreeMap;
  * @param batches all that the restored store lacks, by number
  * @param covered the number of the last batch that {@code records} stand for
  * @param hasUnnamed whether batches after that one are lost even by name
+ * @param areBehind whether the positions may be older than the records, as the log has lost its end
  * @param logged by id, the batches that the old store's log still has
  */
 record OvertakenSources(
@@ -44,6 +45,7 @@ record OvertakenSources(
     NavigableMap<Long, Salvage.Lacking> batches,
     long covered,
     boolean hasUnnamed,
+    boolean areBehind,
     Map<String, Batch> logged) {
   private static final Set<String> OF_TABLES = Set.of("deltaforge:", "iceberg:", "delta:");
   private static final String OF_FOLDERS = "";
@@ -87,6 +89,16 @@ record OvertakenSources(
                 end(name, restored.sources().of(name).orElseThrow(), steps);
               }
             });
+    if (areBehind && !Damage.unlessDamaged(this::hasOnlyKnownSources).orElse(false)) {
+      steps.task(
+          "The end of the old store's log is lost. A source that no step names starts from its beginning, so then repeat under new ids what others have done to its keys.");
+    }
+  }
+
+  private boolean hasOnlyKnownSources() {
+    return old.consumers().registry().specs().values().stream()
+        .filter(it -> it.kind() == ConnectorSpec.Kind.SOURCE)
+        .allMatch(it -> all().containsKey(it.name()));
   }
 
   private Map<String, SourcePosition> all() {
@@ -97,7 +109,8 @@ record OvertakenSources(
 
   /** An earlier salvage may have set the position, whose batch the restored store then lacks. */
   private boolean hasMovedInOld(String name, SourcePosition at) {
-    return !positions.containsKey(name)
+    return areBehind
+        || !positions.containsKey(name)
         || batches.values().stream().anyMatch(it -> isOf(name, it))
         || restored
             .sources()

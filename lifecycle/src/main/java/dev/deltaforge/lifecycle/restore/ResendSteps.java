@@ -28,10 +28,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
  * Collects, in order, what an operator must do so that a restored store has all that was salvaged.
+ * Each command that sends a batch has an id, so the steps can be taken again from the top.
  */
 public final class ResendSteps {
   private static final int KEYS_A_COMMAND = 100;
@@ -94,10 +96,11 @@ public final class ResendSteps {
       Salvage.Records records, boolean hasLines, boolean needsRelease, List<Withheld> quarantines) {
     String input = "--input=" + records.input();
     if (needsRelease) {
-      command("release", List.of(input, "--all"));
+      command("release", List.of(input, "--id=" + newId(), "--all"));
     }
     boolean isSnapshot = records.doubtfulPartitions().isEmpty();
-    List<String> options = new ArrayList<>(List.of(input, records.file(), "--exact"));
+    List<String> options =
+        new ArrayList<>(List.of(input, records.file(), "--id=" + newId(), "--exact"));
     if (isSnapshot) {
       options.addAll(List.of("--snapshot", "--confirm", "--reset-order"));
     }
@@ -236,13 +239,15 @@ public final class ResendSteps {
     }
   }
 
+  static String newId() {
+    return "salvage-" + UUID.randomUUID();
+  }
+
   /** The first command takes the id, if there is one. */
   private void forKeys(String name, List<String> options, String id, List<List<String>> keys) {
     for (int from = 0; from < keys.size(); from += KEYS_A_COMMAND) {
       List<String> words = new ArrayList<>(options);
-      if (id != null && from == 0) {
-        words.add("--id=" + id);
-      }
+      words.add("--id=" + (id != null && from == 0 ? id : newId()));
       words.add("--");
       keys.subList(from, Math.min(keys.size(), from + KEYS_A_COMMAND)).forEach(words::addAll);
       command(name, words);

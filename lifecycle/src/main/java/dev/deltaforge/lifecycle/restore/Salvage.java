@@ -48,7 +48,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -115,6 +114,14 @@ public record Salvage(Store old, Store restored, Path folder) {
   /** A state whose inputs are the result of the batches up to a number. */
   private record Base(State state, long upTo) {}
 
+  /** Returns what a salvage has left in a folder, if it has got so far. */
+  public static Optional<Report> reportIn(Path folder) throws IOException {
+    Path file = folder.resolve(REPORT);
+    return Files.exists(file)
+        ? Optional.of(Json.WIRE.read(Files.readAllBytes(file), Report.class))
+        : Optional.empty();
+  }
+
   /** Makes the folder, or throws if it holds anything. */
   static void prepare(Path folder) {
     try (Storage storage = Storage.at(folder.toString())) {
@@ -167,7 +174,8 @@ public record Salvage(Store old, Store restored, Path folder) {
         // The sources get their positions apart from the batches.
         .filter(it -> !it.content().equals(SourceMove.ALONE))
         .forEach(it -> batches.put(it.number(), lacking(it, logged.get(it.id()))));
-    if (records.stream().anyMatch(ResendSteps::lacksSome)) {
+    boolean areSourcesBehind = hasLostSourcesAtTheEnd(receipts, covered);
+    if (covered <= old.accepted() && records.stream().anyMatch(ResendSteps::lacksSome)) {
       // The last published changes do no harm a second time, and may have what is lost.
       for (var last : batches.headMap(covered, true).descendingMap().entrySet()) {
         if (last.getValue().files.isEmpty()
@@ -178,10 +186,19 @@ public record Salvage(Store old, Store restored, Path folder) {
       }
     }
     hasUnnamed |=
-        toSend.tailMap(covered, false).values().stream().anyMatch(Receipt::holdsOnlyPlace);
+        areSourcesBehind
+            || toSend.tailMap(covered, false).values().stream().anyMatch(Receipt::holdsOnlyPlace);
     var sources =
         new OvertakenSources(
-            old, restored, positions, records, batches, covered, hasUnnamed, logged);
+            old,
+            restored,
+            positions,
+            records,
+            batches,
+            covered,
+            hasUnnamed,
+            areSourcesBehind,
+            logged);
     long lastCovered = covered;
     List<Receipt> settled =
         Stream.of(
@@ -235,6 +252,27 @@ public record Salvage(Store old, Store restored, Path folder) {
     return report;
   }
 
+  /** Returns whether the records may stand for a source's batch in the log's lost last entries. */
+  private boolean hasLostSourcesAtTheEnd(List<Receipt> receipts, long covered) {
+    if (covered <= old.accepted() && !old.history().hasLostLastEntry()) {
+      return false;
+    }
+    long named =
+        receipts.stream()
+            .filter(it -> !it.holdsOnlyPlace())
+            .mapToLong(Receipt::number)
+            .reduce(restored.accepted(), Math::max);
+    Map<Long, String> ids = idsInVersionsAfter(named);
+    return LongStream.rangeClosed(named + 1, covered)
+        .mapToObj(ids::get)
+        .anyMatch(id -> id == null || id.startsWith(SourceMove.ID_PREFIX));
+  }
+
+  private Map<Long, String> idsInVersionsAfter(long inputVersion) {
+    return Damage.unlessDamaged(() -> old.history().idsInVersionsAfter(inputVersion))
+        .orElse(Map.of());
+  }
+
   private static Stream<Receipt> places(long after, long upTo) {
     return LongStream.rangeClosed(after + 1, upTo).mapToObj(it -> Receipt.inPlaceOf("", it));
   }
@@ -246,9 +284,7 @@ public record Salvage(Store old, Store restored, Path folder) {
     if (lost.isEmpty()) {
       return receipts;
     }
-    Map<Long, String> ids =
-        Damage.unlessDamaged(() -> old.history().idsInVersionsAfter(lost.get(0) - 1))
-            .orElse(Map.of());
+    Map<Long, String> ids = idsInVersionsAfter(lost.get(0) - 1);
     var unknown =
         lost.stream().filter(it -> !ids.containsKey(it)).mapToLong(it -> it).summaryStatistics();
     if (unknown.getCount() > 0) {
@@ -272,7 +308,7 @@ public record Salvage(Store old, Store restored, Path folder) {
     if (covered.isEmpty() || input.isEmpty()) {
       return;
     }
-    String id = "salvage-" + UUID.randomUUID();
+    String id = ResendSteps.newId();
     try (Storage storage = Storage.at(folder.toString())) {
       storage.putIfAbsent(NO_LINES, new byte[0]);
     }

@@ -12,6 +12,7 @@ import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Version;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +74,7 @@ public final class RestoreCommand extends Subcommand {
       @JsonInclude(JsonInclude.Include.NON_NULL) Salvage.Report resend) {}
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     require(
         noCatchUp == (oldLocation == null),
         "Name the old store with --catch-up-from. If nothing of it is left or wanted, use --no-catch-up instead.");
@@ -91,7 +92,7 @@ public final class RestoreCommand extends Subcommand {
       try (Store old = openOld()) {
         var takeover = new Takeover(restore, old);
         if (takeover.finishIfHandedOver()) {
-          return report(backup, "none", null);
+          return reportAgain(backup);
         }
         Optional<Salvage.Report> resend = Optional.empty();
         if (salvage != null) {
@@ -106,6 +107,25 @@ public final class RestoreCommand extends Subcommand {
         return report(backup, resend.isPresent() ? "salvage" : "copy", resend.orElse(null));
       }
     }
+  }
+
+  /** The command that handed over may have been killed before it printed its steps. */
+  private int reportAgain(Store backup) throws IOException {
+    try (Store restored = Store.open(Storage.at(location))) {
+      if (!Restore.forgoesCatchUp(restored)) {
+        return report(backup, "none", null);
+      }
+    }
+    Optional<Salvage.Report> resend =
+        salvage == null ? Optional.empty() : Salvage.reportIn(salvage);
+    require(
+        resend.isPresent(),
+        """
+        %s has taken over without catching up. If that was by a salvage, take the steps in its %s, \
+        which --salvage DIR prints again. If DIR is gone, salvage to another place without --take-over, \
+        and then restore that with --no-catch-up."""
+            .formatted(location, Salvage.REPORT));
+    return report(backup, "salvage", resend.get());
   }
 
   private int report(Store backup, String method, Salvage.Report resend) {

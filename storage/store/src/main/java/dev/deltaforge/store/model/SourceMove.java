@@ -32,6 +32,9 @@ public record SourceMove(
   /** The content of a batch that has no lines, and only moves a source. */
   public static final String ALONE = "source-position";
 
+  /** How the id of any source's batch starts. */
+  public static final String ID_PREFIX = "source.";
+
   private static final String FILES = "batch_files";
   private static final int MOST_BATCHES_WITH_FILES = 100;
 
@@ -73,7 +76,7 @@ public record SourceMove(
 
   /** Returns how the ids of a source's batches begin. */
   public static String idPrefixOf(String name) {
-    return "source." + name + ".";
+    return ID_PREFIX + name + ".";
   }
 
   /** Returns a batch that makes this move, and changes no input. */
