@@ -128,9 +128,12 @@ public final class FieldHashes {
       return hash.hashCharsToLong(ScalarText.read(scalar, in));
     } else {
       Node element = node.children.get(0);
-      for (long i = 0; in.readBoolean(); i++) {
-        add(element, element.shape, hash.hashLongLongToLong(place, i));
+      long size = 0;
+      while (in.readBoolean()) {
+        add(element, element.shape, hash.hashLongLongToLong(place, size++));
       }
+      // An absent element adds nothing by itself.
+      return size;
     }
     return 0;
   }

@@ -177,6 +177,28 @@ class LiveFieldsTest {
     assertThat(published()).hasSize(first.equals("'x':1") ? 0 : 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"['a',null]", "['a']", "['a',null,null]"})
+  void aListWithOtherNullsAtItsEndIsAnotherRecord(String tags) {
+    String row =
+        "record Row(BigDecimal id, String v, List<Optional<String>> tags%s) {}"
+            + " record Seen(BigDecimal id) {}";
+    String calls = ".readAs(Seen.class, it -> new Seen(it.id()))";
+    String line = "{'id':1.5,'v':'" + "a".repeat(300) + "','tags':%s,'y':'b'}";
+    site.ingest.trustFunctions();
+    site.deployUnchecked(row.formatted(", String y"), calls);
+    site.submit(line.formatted("['first']"));
+    published();
+    assertThat(site.submit(line.formatted("['a',null]")).noise()).isOne();
+    quarantine();
+    site.rereading().deployUnchecked(row.formatted(""), calls);
+    site.build(() -> {});
+
+    site.submit(line.formatted(tags));
+
+    assertThat(published()).hasSize(tags.equals("['a',null]") ? 0 : 1);
+  }
+
   /** Returns the line that was noise. */
   private String quarantineNoiseAndDrop(String lang) {
     String calls = ".readAs(Seen.class, it -> new Seen(it.id()))";
