@@ -37,7 +37,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Operating
 
-- Seen once: with only 512 threads allowed, about 53 followers can wait, and 12 of 100 followers of a quiet table [gave up after two minutes](bugs/idle-followers-locked-out-runs-and-status.md).
 - Read: on HDFS, a slow writer whose try is nearly all one write of over 4 s may lose its turn. On a local disk it kept it.
 - Seen once, [on 500 machines](where-the-time-goes-3.md#what-broke): 105 of a zone's 163 Spark workers took 45 to 125 s to return after a cut of four minutes. A requested full run spent 90 s on erasing what a pin kept. Nine executors died, probably of a lack of memory; their smaller heap has not run at that size.
 - Seen once, on 60 workers with a zone cut off: a new leader's links to 15 sound workers closed within 1.4 s, so Spark took the run. Neither end logged why. Both now do.

@@ -9,7 +9,7 @@ All ran once, on four cores that two or three of these loads shared, with the qu
 
 | load; where it broke | local | S3 | HDFS |
 | --- | --- | --- | --- |
-| kept versions, for `log`; 1,000 | 27,000: 20 s | 10,000: 228 s | 1,250: 16 s |
+| kept versions, for `log`; 1,000 | 27,000: 20 s | 10,000: 228 s, [since halved](bugs/log-asked-four-times-whether-each-version-had-expired.md) at 1,080 | 1,250: 16 s |
 | age of the version that 90 readers use; 2,700 | 27,000 in 256 MB: [starved other reads](bugs/reads-of-an-old-version-took-all-turns.md), and now does not | 10,000: no lack of heap. Not repeated after that fix | not tried |
 | the same for one reader; 3,100 | 27,000: 15 s, then 2 s | 10,000: 34 s, then 3 s | 1,250: 4.5 s, then 0.02 s |
 | open connections; 1,980 in 256 MB | 19,800: held | 19,800: held | not tried |
@@ -49,3 +49,19 @@ The default hour of versions still [makes a small store many times as large](man
 | clean-up packs each old epoch | 2.1 | a second layout for backup, repair and erasing to know |
 
 Even entries of no size would miss the goal of three times. Two folders and two files take 16 kB of an ext4 disk, so old input would have to be packed too, and input cannot be computed again.
+
+### A last attempt before 0.5.0
+
+Release 0.4.0 promises that each version can be read, followed and rolled back to for an hour. So a limit in bytes or in number is out, and only a cheaper version is left. We took the two stores of the open bug's script, with 1,000 versions each, and rearranged copies of their files on ext4 as each design would. The product cannot read those copies.
+
+| design | default, MiB | `--keep 48`, MiB | ratio |
+| --- | --- | --- | --- |
+| today's | 34.2 | 6.8 | 5.0 |
+| no folders for a draft | 26.5 | 6.3 | 4.2 |
+| zstd for each entry | 29.5 | 6.4 | 4.6 |
+| both | 21.8 | 6.0 | 3.6 |
+| entries, input and state each packed for 32 versions | 10.3 | 5.9 | 1.7 |
+
+Only packing meets the goal of 3. But a version names its files by path, and its entry is written once. So packing means that clean-up moves kept input and deletes log entries that are still needed, beside readers, backups, erasing and repair, which would all need a second place to look.
+That is a new commit protocol for data that cannot be computed again, and it has no model. We left the bug open, since it costs only disk, and `--keep` bounds it.
+Nor would packing end it: a packed version still takes 4.7 kB, so the ratio is 3 again at about 2,600 versions, and an hour may have ten times as many.

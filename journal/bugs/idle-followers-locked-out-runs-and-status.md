@@ -10,4 +10,4 @@
 
 **Test.** `StatusRoutesTest`.
 
-**Cost.** So many fewer followers can wait at once: 1,984 in place of 2,048 on a large server. The others get 429 until there is a version. With 512 threads, 12 of 100 Python followers of a quiet table gave up after their two minutes of retries. Before the limiters were fitted, all 100 could wait there. Each poll that waits looks at the head once more.
+**Cost.** So many fewer followers can wait at once: 1,984 in place of 2,048 on a large server. The others get 429 until there is a version. With 512 threads, 12 of 100 Python followers of a quiet table gave up after their two minutes of retries, [which they no longer do](followers-without-a-turn-gave-up.md). Before the limiters were fitted, all 100 could wait there. Each poll that waits looks at the head once more.

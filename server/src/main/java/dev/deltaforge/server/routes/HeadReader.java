@@ -62,6 +62,7 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
   private final CoalescingReader<Long> unconfirmedVersion;
   private final CoalescingReader<Map<String, Instant>> arrivals;
   private volatile Map.Entry<Long, Instant> lastArrival = Map.entry(0L, Instant.EPOCH);
+  private volatile long lastPolled;
   private volatile boolean stopping;
 
   /**
@@ -103,11 +104,18 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
 
   /** As {@link #awaitAfter}, for a client. It needs one of the turns only if it has to wait. */
   void pollAfter(long number, Duration most, RequestLimiter turns) throws InterruptedException {
-    if (unconfirmedVersion.get() <= number) {
+    long latest = unconfirmedVersion.get();
+    lastPolled = latest;
+    if (latest <= number) {
       try (RequestLimiter.Permit permit = turns.enter()) {
         awaitAfter(number, most, poll);
       }
     }
+  }
+
+  /** Returns whether a poll has found a version after this one. Never blocks. */
+  boolean hasSeenAfter(long number) {
+    return lastPolled > number;
   }
 
   private void awaitAfter(long number, Duration most, Duration every) throws InterruptedException {

@@ -37,15 +37,21 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import org.eclipse.jetty.util.Attributes;
 
 /** How the store and its servers stand, for scripts, for the console and for Prometheus. */
 public final class StatusRoutes {
   /** Shorter than the idle time that proxies commonly allow. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
+
+  private static final Duration WAIT_WITHOUT_TURN = Duration.ofSeconds(1);
+  private static final String HAS_WAITED = "deltaforge.has-waited";
 
   private record Health(String status, boolean leader) {}
 
@@ -127,7 +133,14 @@ public final class StatusRoutes {
         new Route(GET, "/healthz", ANYONE, limiters.checks(), this::health),
         new StoreCheckRoute(head, this::health).route(),
         new Route(GET, "/metrics", READ, limiters.reads(), this::scrape),
-        new Route(GET, "/v1/status", READ, limiters.waits(), it -> status(it, limiters.polls())),
+        new Route(
+            GET,
+            "/v1/status",
+            READ,
+            limiters.waits(),
+            it -> status(it, limiters.polls()),
+            Optional.of(
+                (path, query, notes, thread) -> waitWithoutTurn(query, notes, limiters.polls()))),
         new Route(GET, "/v1/activity", READ, limiters.waits(), this::activity));
   }
 
@@ -136,10 +149,27 @@ public final class StatusRoutes {
     DeferredBody.send(request, ContentType.JSON, WIRE.write(new Health("ok", election.leads())));
   }
 
+  /**
+   * Followers of a quiet table never give up their turns, so a refusal would be repeated until its
+   * client gave up. It gets a short wait instead, which holds no thread, and then the status.
+   */
+  private CompletableFuture<Optional<byte[]>> waitWithoutTurn(
+      RequestParameters query, Attributes notes, RequestLimiter polls) {
+    OptionalLong after = query.number("after");
+    if (after.isEmpty()
+        || polls.load() < polls.capacity()
+        || head.hasSeenAfter(after.getAsLong())) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    notes.setAttribute(HAS_WAITED, true);
+    return new CompletableFuture<Optional<byte[]>>()
+        .completeOnTimeout(Optional.empty(), WAIT_WITHOUT_TURN.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
   private void status(Context request, RequestLimiter polls)
       throws IOException, InterruptedException {
     OptionalLong after = new RequestParameters(request).number("after");
-    if (after.isPresent()) {
+    if (after.isPresent() && request.attribute(HAS_WAITED) == null) {
       head.pollAfter(after.getAsLong(), LONGEST_WAIT, polls);
     }
     HeadReader.Position position = head.position();

@@ -23,13 +23,39 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StatusRoutesTest {
+  private final HttpClient http = HttpClient.newHttpClient();
+  private final ListenAddress address =
+      new ListenAddress("127.0.0.1", 0, new Tokens(Map.of()), Optional.empty(), Optional.empty());
+
+  @Test
+  void aFollowerThatFindsNoTurnIsStillAnswered(@TempDir Path folder) throws Exception {
+    RequestLimiters limiters = RequestLimiters.of(2, 96);
+    while (limiters.polls().load() < limiters.polls().capacity()) {
+      var unused = limiters.polls().enter();
+    }
+    var metrics = new Metrics();
+    try (Store store = Store.create(new LocalStorage(folder), 2);
+        var head = new HeadReader(store, new Signal(), Duration.ofMillis(50))) {
+      var routes =
+          new StatusRoutes(
+              head, new SingleServerElection(), Schedule.OFF, metrics, store.storage());
+      try (var listener = new Listener(address, routes.routes(limiters), metrics)) {
+        String status = listener.url() + "/v1/status";
+        // Without a token, a connection's first request has its user looked up on a thread.
+        http.send(get(status), BodyHandlers.discarding());
+
+        var answer = http.send(get(status + "?after=0"), BodyHandlers.ofString());
+
+        assertThat(answer.statusCode()).isEqualTo(200);
+        assertThat(answer.body()).contains("\"version\":0");
+      }
+    }
+  }
+
   @Test
   void followersLeaveSlotsToOtherRequests(@TempDir Path folder) throws Exception {
     RequestLimiters limiters = RequestLimiters.of(2, 96);
-    var address =
-        new ListenAddress("127.0.0.1", 0, new Tokens(Map.of()), Optional.empty(), Optional.empty());
     var metrics = new Metrics();
-    HttpClient http = HttpClient.newHttpClient();
     try (Store store = Store.create(new LocalStorage(folder), 2);
         var head = new HeadReader(store, new Signal(), Duration.ofMillis(50))) {
       var routes =

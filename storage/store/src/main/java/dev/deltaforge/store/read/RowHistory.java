@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 
 /** Finds the kept versions that changed the rows under a key: one lookup for each that may have. */
 public record RowHistory(Store store, TableReader tables) {
@@ -39,10 +40,13 @@ public record RowHistory(Store store, TableReader tables) {
     while (number > 0 && number >= before) {
       number = store.numberBefore(number);
     }
+    long oldest = store.kept().oldest();
+    // A read that misses a file finds out that its version has expired meanwhile.
+    LongFunction<Version> kept = it -> it < oldest ? store.version(it) : store.kept().published(it);
     try {
       for (; number > 0 && entries.size() < limit; number = store.numberBefore(number)) {
         atEachVersion.run();
-        entryOf(table, key, store.version(number)).ifPresent(entries::add);
+        entryOf(table, key, kept.apply(number), kept).ifPresent(entries::add);
       }
     } catch (DeltaForgeException e) {
       if (e.code() != ErrorCode.EXPIRED) {
@@ -53,13 +57,14 @@ public record RowHistory(Store store, TableReader tables) {
     return new RowLog(entries, Math.max(0, number), number > 0);
   }
 
-  private Optional<RowLog.Entry> entryOf(String table, List<String> key, Version version) {
+  private Optional<RowLog.Entry> entryOf(
+      String table, List<String> key, Version version, LongFunction<Version> kept) {
     long from = Math.max(0, store.numberBefore(version.number()));
-    Optional<Version> previous = from == 0 ? Optional.empty() : Optional.of(store.version(from));
+    Optional<Version> previous = from == 0 ? Optional.empty() : Optional.of(kept.apply(from));
     if (version.findTable(table).equals(previous.flatMap(it -> it.findTable(table)))) {
       return Optional.empty();
     }
-    TableChanges changes = tables.changes(table, from, version.number());
+    TableChanges changes = tables.changes(table, previous, version);
     if (!changes.fits(key)) {
       return Optional.empty();
     }
@@ -74,6 +79,8 @@ public record RowHistory(Store store, TableReader tables) {
     if (lines.size() == 0) {
       return Optional.empty();
     }
+    // No row of an expired version is shown, though its files may still be there.
+    store.kept().require(from == 0 ? version.number() : from);
     List<String> ids = store.batchIdsOf(version);
     return Optional.of(
         new RowLog.Entry(

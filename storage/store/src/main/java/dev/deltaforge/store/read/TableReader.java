@@ -218,6 +218,11 @@ public final class TableReader implements AutoCloseable {
     return changes(table, from, to);
   }
 
+  /** As the other {@code changes}, of versions that the caller has found to be kept. */
+  TableChanges changes(String table, Optional<Version> from, Version to) {
+    return new TableChanges(table, from.map(this::at).orElseGet(() -> at(0)), at(to), store, files);
+  }
+
   /** Returns the changes that a held deployment would make to a table, unread. */
   public TableChanges changesTo(Candidate candidate, String table) {
     VersionTables base = at(candidate.base());

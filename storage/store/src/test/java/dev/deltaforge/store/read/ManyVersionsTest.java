@@ -20,6 +20,7 @@ import dev.deltaforge.zset.SignedSegments;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +70,41 @@ class ManyVersionsTest {
   @AfterAll
   static void close() {
     publisher.close();
+  }
+
+  /** On S3 each such look is three requests. */
+  @Test
+  void theLogOfAQuietKeyDoesNotAskForEachVersionWhetherItHasExpired() {
+    InvocationHandler counting =
+        (proxy, method, arguments) -> {
+          calls.addAndGet(Arrays.deepToString(arguments).contains("upkeep") ? 1 : 0);
+          return method.invoke(publisher.store.storage(), arguments);
+        };
+    try (Store store = Store.open(Intercepted.storage(counting));
+        TableReader tables = new TableReader(store)) {
+      new RowHistory(store, tables).of(TABLE, List.of("quiet"), Long.MAX_VALUE, 20, () -> {});
+
+      assertThat(calls).hasPositiveValue().hasValueLessThan(VERSIONS / 4);
+    }
+  }
+
+  @Test
+  void aLogEndsWhereCleanUpHasOvertakenIt(@TempDir Path folder) {
+    try (Publisher cleaned = new Publisher(folder, 1, 1);
+        Store store = counted(cleaned);
+        TableReader tables = new TableReader(store)) {
+      for (int version = 1; version <= 100; version++) {
+        cleaned.add(Visit.class, 2, Map.of(new Visit("site", version, ""), 1L));
+      }
+      Runnable cleanUp =
+          () -> cleaned.store.clean(RetentionOptions.of(new Retention(3, Duration.ZERO)));
+
+      RowLog log = new RowHistory(store, tables).of(TABLE, List.of("site"), 101, 100, cleanUp);
+
+      assertThat(log.entries()).extracting(RowLog.Entry::version).containsExactly(100L, 99L);
+      assertThat(log.since()).isEqualTo(98);
+      assertThat(log.more()).isFalse();
+    }
   }
 
   @Test
