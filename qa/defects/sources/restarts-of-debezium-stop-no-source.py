@@ -28,7 +28,7 @@ COLUMNS = {
     "timestamptz(0)": ("Optional<java.time.Instant>", "'1500-01-31 09:30:00+01'"),
     "time": ("Optional<Long>", "'24:00:00'"),
     "timetz": ("Optional<String>", "'09:30:00.10+02'"),
-    "interval": ("Optional<Long>", "'1 year 2 mons -3 days 04:05:06.789'"),
+    "interval": ("Optional<String>", "'1 year 2 mons -3 days 04:05:06.789'"),
     "uuid": ("Optional<java.util.UUID>", "md5('')::uuid"),
     "json": ("Optional<String>", """'{"b":  1, "a": [1.0]}'"""),
     "jsonb": ("Optional<String>", """'{"b":  1, "a": [1.0]}'"""),
@@ -83,7 +83,7 @@ def catch_up():
 writers = [threading.Thread(target=write, args=(seed,), daemon=True) for seed in (1, 2)]
 for writer in writers:
     writer.start()
-database.connect({"shop": []})
+database.connect({"shop": ["interval.handling.mode=string"]})
 database.wait_for("shop", '"op":"u"', 200)
 database.follow("shop", "shop", job, "--option", "time.zone=UTC", "--option", "nulls=take")
 until(lambda: os.path.exists("offsets"), 120) or broken("Kafka Connect saves no offsets")

@@ -31,7 +31,7 @@ import java.util.regex.Pattern;
  * A schema of Kafka Connect. It tells which numbers are dates and times, and which strings are
  * decimals or JSON, so that they can be written as the input's fields take them.
  *
- * @param unit that of a time or a duration, and otherwise null
+ * @param unit that of a time, and otherwise null
  */
 record ConnectType(
     String type,
@@ -43,10 +43,10 @@ record ConnectType(
   /** That of a message which has no schema. */
   static final ConnectType UNKNOWN = new ConnectType("", "", 0, null, false, Map.of());
 
-  /** The times and durations. One whose name has no unit is in milliseconds. */
+  /** The times. One whose name has no unit is in milliseconds. */
   private static final Pattern TIME =
       Pattern.compile(
-          "(?:io\\.debezium\\.time|org\\.apache\\.kafka\\.connect\\.data)\\.(Micro|Nano|)(Time|Timestamp|Duration)");
+          "(?:io\\.debezium\\.time|org\\.apache\\.kafka\\.connect\\.data)\\.(Micro|Nano|)(Time|Timestamp)");
 
   private static final String ITEMS = "items";
   private static final String KEYS = "keys";
@@ -57,6 +57,9 @@ record ConnectType(
   private static final ValueRange DAYS =
       ValueRange.of(
           LocalDate.of(-4713, 11, 24).toEpochDay(), LocalDate.of(5874897, 12, 31).toEpochDay());
+
+  /** Those of PostgreSQL's decimals. With any other, the digits could fill the heap. */
+  private static final ValueRange SCALES = ValueRange.of(-131_072, 16_383);
 
   /** What Debezium sends for an infinite timestamp. The ends of a long also stand for overflows. */
   private static final Set<String> INFINITE =
@@ -297,6 +300,11 @@ record ConnectType(
         }
         yield null;
       }
+      case "io.debezium.time.MicroDuration", "io.debezium.time.NanoDuration" ->
+          throw new DoubtException(
+              "has an interval as a number, which Debezium only approximates",
+              "Leave that field out of the input, or give the connector interval.handling.mode=string and declare the field as a String. Then "
+                  + KafkaErrors.START_FROM_TABLE);
       case JSON -> shape instanceof Shape.Scalar ? null : json(value.text());
       default -> {
         requirePlain(shape);
@@ -370,6 +378,9 @@ record ConnectType(
 
   private static String decimal(JsonSpan base64, int scale, Shape shape) throws IOException {
     var number = new BigDecimal(new BigInteger(Base64.getDecoder().decode(base64.text())), scale);
-    return NUMBERS.contains(shape) ? number.toString() : "\"" + number + "\"";
+    if (NUMBERS.contains(shape)) {
+      return number.toString();
+    }
+    return "\"" + (SCALES.isValidValue(scale) ? number.toPlainString() : number) + "\"";
   }
 }

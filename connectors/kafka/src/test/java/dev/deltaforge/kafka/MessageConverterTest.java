@@ -124,8 +124,21 @@ class MessageConverterTest {
     converter = converter(Map.of("format", "debezium", "time.unit", "millis"));
     assertThat(typed("price", micros, "9000"))
         .endsWith(":9}")
-        .isEqualTo(typed("price", millis, "9"))
-        .isEqualTo(typed("price", micros.replace("MicroTime", "MicroDuration"), "9000"));
+        .isEqualTo(typed("price", millis, "9"));
+  }
+
+  @Test
+  void anIntervalsApproximateNumberFillsNoField() {
+    String interval = "'type':'int64','name':'io.debezium.time.MicroDuration'";
+    assertThatThrownBy(() -> typed("price", interval, "1000999"))
+        .hasMessageContaining("interval.handling.mode=string");
+  }
+
+  @Test
+  void aSmallDecimalsTextHasNoExponent() {
+    String decimal =
+        "'type':'bytes','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'10'}";
+    assertThat(typed("text", decimal, "'AA=='")).endsWith(":'0.0000000000'}");
   }
 
   @Test
