@@ -17,7 +17,7 @@ import java.util.zip.ZipInputStream;
  * @param name the store's folder in the archive, such as {@code crawl}
  */
 record ReleasedStore(int format, Path folder, String name) {
-  static final List<Integer> FORMATS = List.of(1, 2, 3, 5, 6, 7, 8);
+  static final List<Integer> FORMATS = List.of(1, 2, 3, 5, 6, 7, 8, 9);
 
   static ReleasedStore unpack(int format, String name, Path folder) throws IOException {
     try (ZipInputStream zip = new ZipInputStream(resource("format-" + format + ".zip"))) {

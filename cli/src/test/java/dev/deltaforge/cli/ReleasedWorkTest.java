@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Finishes the work that a release left undone in a store. */
 class ReleasedWorkTest extends UpgradeChecks {
   @ParameterizedTest
-  @ValueSource(ints = {6, 7, 8})
+  @ValueSource(ints = {6, 7, 8, 9})
   void aHoldIsApprovedByItsIdAndPublishesItsMarkers(int format) throws IOException {
     ReleasedStore released = ReleasedStore.unpack(format, "held", folder);
     Path store = released.path();
@@ -31,7 +31,7 @@ class ReleasedWorkTest extends UpgradeChecks {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7, 8})
+  @ValueSource(ints = {6, 7, 8, 9})
   void orderValuesOfRecordsAndOfDeletesStillBeatOlderLines(int format) throws IOException {
     ReleasedStore released = ReleasedStore.unpack(format, "held", folder);
     Path store = released.path();
@@ -49,7 +49,7 @@ class ReleasedWorkTest extends UpgradeChecks {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7, 8})
+  @ValueSource(ints = {6, 7, 8, 9})
   void aConsumerKeepsItsVersion(int format) throws IOException {
     ReleasedStore released = ReleasedStore.unpack(format, "held", folder);
 
@@ -61,7 +61,7 @@ class ReleasedWorkTest extends UpgradeChecks {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7, 8})
+  @ValueSource(ints = {6, 7, 8, 9})
   void aSlicedBuildThatWasKilledIsFinished(int format) throws IOException {
     Path store = ReleasedStore.unpack(format, "sliced", folder).path();
 
@@ -72,7 +72,7 @@ class ReleasedWorkTest extends UpgradeChecks {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = 8)
+  @ValueSource(ints = {8, 9})
   void aLoopOverSavedRowsGoesOnAfterIgnoredNoise(int format) throws IOException {
     ReleasedStore released = ReleasedStore.unpack(format, "noisy", folder);
     Path store = released.path();
@@ -90,7 +90,7 @@ class ReleasedWorkTest extends UpgradeChecks {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = 8)
+  @ValueSource(ints = {8, 9})
   void viewsInSqlTakeTheirPendingBatch(int format) throws IOException {
     ReleasedStore released = ReleasedStore.unpack(format, "views", folder);
     Path store = released.path();

@@ -46,7 +46,7 @@ class ReleasedConnectorsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {6, 7, 8})
+  @ValueSource(ints = {6, 7, 8, 9})
   void everySourceAndSinkGoesOnWithoutAPauseOrASecondReload(int format) throws Exception {
     unpack(format);
     try (var lake = new PyIceberg(Map.of());
