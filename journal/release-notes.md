@@ -116,6 +116,7 @@ The changelog keeps only the steps that still apply. These notes are as they wer
 - A map that follows `saved` names the record on which it throws, so that the record can be quarantined.
 - Spark also takes a small run whose job lacks direct memory on the workers, or catches an `OutOfMemoryError` there. Such a job's fallback may have been published: `verify` shows that, and `run --mode full` mends it.
 - A worker could crash at its start, with exit code 134.
+- A task that runs alone after a lack of memory waits for as long as a thread of the job still computes, so a sound record no longer gets its map's fallback.
 - `cluster up` no longer gives up on an ingest process that poison records end several times in a row, and `node` starts such a process again without a pause.
 - A moment in which no thread can be started no longer leaves a server answering 503, or a source, a sink or a run waiting, until a restart.
 

@@ -44,3 +44,21 @@ The fixtures hold stores, but no programs, clusters or habits. So before 0.4.0 t
 The last row corrected a guess. A draft of the changelog said to run `cluster balance` after adding zones, but that command moves blocks only by how full the disks are. It is the NameNode that spreads them, as it starts.
 
 Not tried: a cluster of several machines, YARN or Kubernetes, and kills beside Kafka or OpenSearch.
+
+## Upgrading from 0.4.0 as a user
+
+The real 0.4.0 was built, and its manual was tried on the build of 0.5.0.
+
+| tried | result |
+| --- | --- |
+| its examples of the API and of types, which are unchanged | give the rows that it shows |
+| its other Java snippets, its example jobs and its sample sink | compile |
+| its tutorial, with its jar: on a new store, on its own store, and on a new cluster; the project with the new `maven/`; "How it works" | pass |
+| its Python client and that client's tests, its Java client and its `status`, against a new server | pass. The two tests that need `pyarrow` were not run |
+| its store of the guide's views | goes on, takes the file again, and verifies |
+| every documented command, option, setting and route, and every public signature of the API, the clients, the test kit and the examples | none is gone. The connectors' library lost `LakeBatch.snapshotAt`, which was never in the manual |
+
+This corrected three steps. The first run is not a full one, as the runbook had promised, since the layout of state has stayed. A built-in job deploys itself, except under `noise=ignore`.
+And a Debezium input cannot be deployed without its `orderedBy`, so it must migrate.
+
+Not tried: the upgrade of a running cluster, and the guides that need Spark SQL, Debezium or Kubernetes.
