@@ -45,3 +45,29 @@ So the fixes cost 1 to 10% in CPU. Both stores had 888 MB after the build; after
 | what a killed leader adds to a tick, six trials | 0.9 to 1.6 s | 0.8 to 1.5 s |
 | the ticks after it, each round's median | 2.35, 1.97, 2.22 s | 2.40, 2.01, 2.15 s |
 | and each round's slowest | 2.81, 2.54, 2.76 s | 3.40, 2.80, 3.29 s |
+
+## The fixes of 0.5.0
+
+0.4.0 (`5413ee671`) and `c68f47161` took turns for three rounds, on an otherwise idle machine of 32 cores (AMD EPYC), with a seed that no tuning had used. So this is the sum of the fixes and of the work on speed. Later fixes were not measured.
+
+```sh
+qa/benchmarks/run refreshes --pages 400000 --seed 73411 --loads tickx32,tickx32,dayx4,recrawlx2     # in each checkout
+qa/benchmarks/run refreshes --pages 8000 --profile web --seed 73411 --loads tickx32,tickx32,recrawl
+```
+
+Both use 8 cores. All six runs had the same digests, and stores of the same size to 1 MB. Each cell has the three rounds.
+
+| load | core-seconds of 0.4.0 | after | share of the medians |
+| --- | --- | --- | --- |
+| small pages: build | 109, 89, 110 | 84, 105, 105 | 0.96 |
+| tick, warming up | 0.59, 0.65, 0.65 | 0.65, 0.70, 0.68 | 1.04 |
+| tick | 0.44, 0.48, 0.49 | 0.49, 0.52, 0.47 | 1.02 |
+| day | 4.1, 3.8, 3.7 | 3.9, 4.0, 4.4 | 1.05 |
+| recrawl | 9.0, 8.8, 8.6 | 9.2, 8.9, 10.3 | 1.05 |
+| web pages: build | 37, 47, 41 | 50, 48, 40 | 1.18 |
+| tick, warming up | 0.40, 0.43, 0.39 | 0.45, 0.42, 0.42 | 1.07 |
+| tick | 0.25, 0.26, 0.26 | 0.29, 0.27, 0.26 | 1.06 |
+| recrawl | 5.5, 5.7, 5.6 | 5.8, 5.5, 5.7 | 1.02 |
+
+So on one machine a refresh costs 2 to 7% more CPU. The builds vary by a quarter from round to round, and their ranges overlap, so three rounds neither show nor rule out that a web build costs a sixth more. We did not look for which fix costs what.
+These loads have no noise, no source and no cluster. [The targets for speed](speed-targets.md) have what was measured there.
