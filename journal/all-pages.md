@@ -203,6 +203,7 @@
 - [Pushing the limits](pushing-the-limits.md)
 - [A second reading of changed tests](second-reading.md)
 - [Where the time goes on 500 machines, after the work on speed](where-the-time-goes-3.md)
+- [Closed leads](closed-leads.md)
 
 ## A job's code
 

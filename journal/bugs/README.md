@@ -151,6 +151,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A corrected file in a watched folder undoes newer files](a-corrected-file-in-a-watched-folder-undoes-newer-files.md)
 - [A corrected file that came back undid newer files](a-corrected-file-that-comes-back-undoes-newer-files.md)
 - [A corrected name mapping never reached the input](a-corrected-name-mapping-never-reaches-the-input.md)
+- [A correction of a list's last nulls ended no quarantine](a-lists-last-nulls-end-no-quarantine.md)
 - [A correction that came during a held run started no run](a-correction-during-a-held-run-starts-no-run.md)
 - [A costly call that was streaming its answer was stopped](a-costly-call-that-is-streaming-its-answer-is-stopped.md)
 - [A costly client's static token makes runs full (open)](a-costly-clients-static-token-makes-runs-full.md)
@@ -167,6 +168,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A cut-off broker hid a tombstone](a-cut-off-broker-hides-a-tombstone.md)
 - [A cut-off broker stopped a source for good](a-cut-off-broker-stops-a-source-for-good.md)
 - [A cutover failed on batches that a rival had cleaned up](a-cutover-fails-on-batches-that-a-rival-has-cleaned-up.md)
+- [A cutover published a Debezium input's unfilled field](a-cutover-published-a-debezium-inputs-unfilled-field.md)
 - [A cutover without a server took the pending batches along](a-cutover-without-a-server-takes-batches-along.md)
 - [A damaged store left its late batches behind](a-damaged-store-leaves-its-late-batches-behind.md)
 - [A data-only restore left a PostgreSQL table stale](a-data-only-restore-leaves-a-postgres-table-stale.md)
@@ -485,6 +487,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A renamed store left its late batches behind](a-renamed-store-leaves-its-late-batches-behind.md)
 - [A repeat after the upgrade was refused](a-repeat-after-the-upgrade-is-refused.md)
 - [A repeat from the inbox failed after a cancelled deployment](inbox-repeat-fails-after-a-cancelled-deployment.md)
+- [A repeat of a killed salvage printed no steps](a-repeat-of-a-killed-salvage-prints-no-steps.md)
 - [A repeat of a lost entry's batch counted again](a-repeat-of-a-lost-entrys-batch-counts-again.md)
 - [A repeat spent its id on other files than the first try took](repeated-inbox-glob-accepts-part-of-the-batch.md)
 - [A repeat was refused after a deployment](accepted-batch-is-called-refused.md)
@@ -593,7 +596,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A salvage published a batch that a check held](a-salvage-publishes-a-batch-that-a-check-holds.md)
 - [A salvage quarantined the correction of a record](a-salvage-quarantines-the-correction-of-a-record.md)
 - [A salvage said to deploy a cancelled job](a-salvage-says-to-deploy-a-cancelled-job.md)
+- [A salvage skipped published batches if the log ended at the backup](a-salvage-skips-published-batches-if-the-log-ends-at-the-backup.md)
 - [A salvage's replay undid a later batch, or named a removed source](a-salvages-replay-undoes-a-later-batch.md)
+- [A salvage's steps, taken again, dropped the pending batches](a-salvages-steps-taken-again-drop-the-pending-batches.md)
 - [A saved record came back changed](a-saved-record-comes-back-changed.md)
 - [A scan of the job's jars finds nothing](a-scan-of-the-jobs-jars-finds-nothing.md)
 - [A scratch disk that is full for a moment fails a sound deployment](a-scratch-disk-that-is-full-for-a-moment-fails-a-sound-deployment.md)
@@ -890,8 +895,10 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Damage in a dropped input stopped each full run on request](damage-in-a-dropped-input-stops-a-full-run.md)
 - [Damaged order values stopped all runs](damaged-order-values-stop-all-runs.md)
 - [Debezium sends the name of an inner array](debezium-sends-an-inner-arrays-name.md)
+- [Debezium sent far and infinite times as other values](debezium-sent-far-and-infinite-times-as-others.md)
 - [Debezium turned a numeric NaN into null](debezium-turns-a-numeric-nan-into-null.md)
 - [Debezium turns a column of the type `name` into null](debezium-turns-a-name-into-null.md)
+- [Debezium's intervals lost a microsecond](debeziums-intervals-lost-a-microsecond.md)
 - [Deleted records stayed in the dictionary for good](deleted-records-stay-in-the-dictionary-for-good.md)
 - [Deletes that were compacted away stayed in the input](kafka-deletes-that-were-compacted-away-stay-in-the-input.md)
 - [Deploying a job twice hid its hold](deploying-a-job-twice-hides-its-hold.md)
@@ -912,6 +919,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Files that were opened ahead took the last room](files-opened-ahead-take-the-last-room.md)
 - [Filters on an older Iceberg tag went wrong once a field was required or retyped](an-older-iceberg-tag-is-filtered-by-the-newest-schema.md)
 - [Flattened events kept deleted rows](flattened-debezium-events-keep-deleted-rows.md)
+- [Followers that found no turn to wait gave up](followers-without-a-turn-gave-up.md)
 - [Garbled chunks replaced a good page](garbled-chunks-replace-a-good-page.md)
 - [Half of a gzip page replaced a good one](half-of-a-gzip-page-replaces-a-good-one.md)
 - [Hex was decoded as Base64](debeziums-hex-is-decoded-as-base64.md)
@@ -961,6 +969,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [One failed load hid the live job for the rest of a build](one-failed-load-hides-the-live-job.md)
 - [One failed open hid a stale revisit](one-failed-open-hides-a-stale-revisit.md)
 - [One failed open makes a restore drop all tables](one-failed-open-makes-a-restore-drop-all-tables.md)
+- [One failed start of a thread left a server unable to read](one-failed-thread-start-left-a-server-unable-to-read.md)
 - [One fast clock in a dump had fresh lines of other keys dropped](one-fast-clock-in-a-dump-drops-fresh-lines.md)
 - [One job's library changes another job's time zone](library-changes-the-live-jobs-time-zone.md)
 - [One long URL stopped the PostgreSQL sink of a large table](one-long-url-stops-the-postgres-sink-of-a-large-table.md)
@@ -1019,6 +1028,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Python's named follower loses its first step](pythons-named-follower-loses-its-first-step.md)
 - [Quoted keys that are no strings stopped a compacted topic](quoted-keys-that-are-no-strings-stopped-a-compacted-topic.md)
 - [Reads of an old version took all turns](reads-of-an-old-version-took-all-turns.md)
+- [Records that end ingest processes made `cluster up` give up](records-that-end-ingest-processes-make-cluster-up-give-up.md)
 - [Refusals filled the heap](refusals-filled-the-heap.md)
 - [Regular keys in a map made a table unreadable](map-keys-make-a-table-unreadable.md)
 - [Replacing workers by the runbook lost the store](replacing-workers-by-the-runbook-loses-the-store.md)
@@ -1177,10 +1187,12 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [`clean` failed on a full disk in another language](clean-fails-on-a-full-disk-in-another-language.md)
 - [`cluster status` missed three problems](cluster-status-misses-three-problems.md)
 - [`get` could not find the key "null"](get-cannot-find-the-key-null.md)
+- [`history` failed beside a version that was given up](history-fails-beside-a-version-that-is-given-up.md)
 - [`init` failed for a job whose `define` kept a port](init-fails-for-a-job-whose-define-keeps-a-port.md)
 - [`linkgraph` had two links under one key](linkgraph-has-two-links-under-one-key.md)
 - [`linkgraph` missed an address under another spelling](linkgraph-misses-an-address-under-another-spelling.md)
 - [`linkgraph` named another domain for a sharp s](linkgraph-names-another-domain-for-a-sharp-s.md)
+- [`log` asked four times whether each version had expired](log-asked-four-times-whether-each-version-had-expired.md)
 - [`log` refused a table's key after a deployment had changed it](log-refused-a-tables-key-after-a-deployment-had-changed-it.md)
 - [`node` restarted the servers that a restore had stopped](node-restarts-the-servers-that-a-restore-has-stopped.md)
 - [`noindex` after the offset of a time zone was ignored](noindex-after-a-zones-offset-is-ignored.md)
