@@ -184,6 +184,41 @@ class NoisyPagesIT {
     assertTablesEqualTheRerun();
   }
 
+  @Test
+  void aSalvageEndsOrKeepsEachQuarantineAsTheOldStoreDid() throws Exception {
+    Path backup = folder.resolve("backup");
+    Path restored = folder.resolve("restored");
+    Cli.json("backup", store, backup);
+    String url = serve();
+    Path second = fetch(folder, 0, 1, "first");
+    assertThat(noiseOf(url, second, fetch(folder, 1, 2, "first"))).isEqualTo(2);
+    Cli.json("quarantine", url, "http://site0.com/", "http://site1.com/", "--reason=why");
+    assertThat(Cli.json("submit", url, fetch(folder, 1, 2, "first")).path("noise").asLong())
+        .isOne();
+    server.destroyForcibly().waitFor();
+    // Without a server it is stored whole, and so differs from the kept page.
+    Cli.json("submit", store, second);
+    Files.delete(store.resolve("logs/batches/0/2"));
+
+    JsonNode report =
+        Cli.json(
+            "restore",
+            backup,
+            restored,
+            "--catch-up-from",
+            store,
+            "--take-over",
+            "--salvage",
+            folder.resolve("out"));
+    for (JsonNode step : report.at("/resend/steps")) {
+      Cli.run(step.get("command").valueStream().map(JsonNode::asText).toArray()).succeeded();
+    }
+
+    assertThat(Cli.json("quarantined", restored).get("records"))
+        .map(it -> it.at("/key/url").asText() + " " + it.get("reason").asText())
+        .containsExactly("http://site0.com/ why");
+  }
+
   private String serve() throws IOException {
     server = Cli.start("serve", store, "--port=0", "--json", "--every=off");
     return urlOf(server);

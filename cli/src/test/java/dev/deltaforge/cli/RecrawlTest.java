@@ -128,6 +128,7 @@ class RecrawlTest {
     assertThat(resend.findValues("without_revisits"))
         .extracting(JsonNode::size)
         .containsExactly(0, 1);
+    assertThat(resend.findValuesAsText("task")).anyMatch(it -> it.contains("--skip-revisits"));
   }
 
   @Test

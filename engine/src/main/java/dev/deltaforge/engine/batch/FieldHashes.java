@@ -124,8 +124,7 @@ public final class FieldHashes {
       shape.skip(in);
       return hashOfBytes(start, in.position());
     } else if (shape instanceof Shape.Scalar scalar) {
-      // As text, which stays the same if an int becomes a long or a decimal.
-      return hash.hashCharsToLong(ScalarText.read(scalar, in));
+      return hash.hashCharsToLong(textOf(scalar));
     } else {
       Node element = node.children.get(0);
       long size = 0;
@@ -136,6 +135,17 @@ public final class FieldHashes {
       return size;
     }
     return 0;
+  }
+
+  /** The text stays the same if an int becomes a long, a double or a decimal. */
+  private String textOf(Shape.Scalar scalar) {
+    if (scalar != Shape.Scalar.DOUBLE) {
+      return ScalarText.read(scalar, in);
+    }
+    double value = in.readDouble();
+    return Double.compare(value, (int) value) == 0
+        ? Integer.toString((int) value)
+        : Double.toHexString(value);
   }
 
   private long hashOfBytes(int from, int to) {

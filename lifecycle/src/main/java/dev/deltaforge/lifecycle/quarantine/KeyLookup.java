@@ -108,6 +108,13 @@ final class KeyLookup {
     return history.note() == null ? List.of() : history.names();
   }
 
+  /** Returns why the key's record is quarantined, if it is. */
+  Optional<String> reason(RecordKey key) {
+    return quarantined(key).isEmpty()
+        ? Optional.empty()
+        : Optional.of(histories.get(key.hex()).note().reason());
+  }
+
   /**
    * Returns the key, in hexadecimal, for which a {@linkplain FailedRecord#hashedKey word} stands.
    * It reads the pending keys first, and then all that are kept.

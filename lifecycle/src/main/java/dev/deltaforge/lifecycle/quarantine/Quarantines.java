@@ -136,8 +136,7 @@ public record Quarantines(Store store, JobCode job) {
    * releasing those does nothing. It names no fingerprint, since a repeat of a line that was taken
    * for noise replaces the quarantined record.
    */
-  private List<Operation.Revision> mayBeQuarantined(
-      Input<?> input, Version head, List<Batch> batches) {
+  List<Operation.Revision> mayBeQuarantined(Input<?> input, Version head, List<Batch> batches) {
     PendingRollback pending = PendingRollback.of(batches);
     State base = store.state(pending.toVersion().orElse(head.number()));
     Set<Operation.Revision> revisions = new LinkedHashSet<>();
@@ -284,8 +283,7 @@ public record Quarantines(Store store, JobCode job) {
             .collect(Collectors.toSet()));
   }
 
-  private KeyLookup lookUp(
-      Input<?> input, Version head, List<Batch> batches, List<RecordKey> keys) {
+  KeyLookup lookUp(Input<?> input, Version head, List<Batch> batches, List<RecordKey> keys) {
     PendingRollback pending = PendingRollback.of(batches);
     State base = store.state(pending.toVersion().orElse(head.number()));
     return new KeyLookup(store, input, base, PendingInput.of(pending.later()), keys);

@@ -1,6 +1,7 @@
 package dev.deltaforge.lifecycle.restore;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -11,6 +12,7 @@ import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.formats.export.ReadableRecords.Withheld;
 import dev.deltaforge.formats.ingest.ContentNotes;
+import dev.deltaforge.lifecycle.quarantine.NoisyQuarantines.Outcome;
 import dev.deltaforge.lifecycle.quarantine.Quarantines;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -166,9 +169,37 @@ public final class ResendSteps {
                           : " and with " + String.join(" ", batch.options()))
               + (batch.withoutRevisits().isEmpty()
                   ? ""
-                  : " Its archives have the dates of revisits, which are not in %s."
+                  : " Its archives have the dates of revisits, which are not in %s. The salvaged records confirm no revisit, so add --skip-revisits, and fetch what `batches --refetch` lists."
                       .formatted(String.join(", ", batch.withoutRevisits().values()))));
     }
+  }
+
+  /**
+   * As {@link #batch}, and has each quarantine in an input with noise end or stay as it did.
+   *
+   * @param outcomes by input
+   */
+  void batch(Salvage.Lacking batch, Map<String, List<Outcome>> outcomes) {
+    outcomes.forEach(
+        (input, all) ->
+            forKeys(
+                "release",
+                List.of("--input=" + input),
+                null,
+                all.stream().filter(it -> it.reason() == null).map(Outcome::key).toList()));
+    batch(batch);
+    outcomes.forEach(
+        (input, all) ->
+            all.stream()
+                .filter(it -> it.reason() != null)
+                .collect(groupingBy(Outcome::reason, TreeMap::new, mapping(Outcome::key, toList())))
+                .forEach(
+                    (reason, keys) ->
+                        forKeys(
+                            "quarantine",
+                            List.of("--input=" + input, "--reason=" + reason),
+                            null,
+                            keys)));
   }
 
   /** Moves the step that sends a batch to the end. */

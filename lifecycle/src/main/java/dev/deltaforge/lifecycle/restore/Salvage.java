@@ -16,6 +16,8 @@ import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
+import dev.deltaforge.lifecycle.quarantine.NoisyQuarantines;
+import dev.deltaforge.lifecycle.quarantine.NoisyQuarantines.Outcome;
 import dev.deltaforge.lifecycle.quarantine.Quarantines;
 import dev.deltaforge.protocol.json.Json;
 import dev.deltaforge.store.BatchLogComparison;
@@ -50,6 +52,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -213,6 +216,7 @@ public record Salvage(Store old, Store restored, Path folder) {
     spendIds(sources.ofProducers(withLostIds(settled, steps)), steps);
     long published = Math.max(covered, head.map(Version::inputVersion).orElse(0L));
     Long firstPending = batches.higherKey(sources.areDividedAt(published) ? covered : published);
+    Map<String, Optional<NoisyQuarantines>> noisy = new TreeMap<>();
     for (var numbered : batches.tailMap(covered, false).entrySet()) {
       if (numbered.getKey().equals(firstPending)
           && (!records.isEmpty() || batches.lowerKey(firstPending) != null)
@@ -234,8 +238,16 @@ public record Salvage(Store old, Store restored, Path folder) {
           own != null && own.kind().namesRecords() ? jobOf(own.input()) : Optional.empty();
       job.ifPresentOrElse(
           it -> steps.operation(own, numbered.getKey(), new Quarantines(old, it)),
-          () -> steps.batch(batch));
+          () -> steps.batch(batch, outcomesOf(own, numbered.getKey(), noisy)));
     }
+    noisy.forEach(
+        (input, known) -> {
+          if (known.isEmpty()) {
+            steps.task(
+                "Lines of '%s' that were noise may have ended or kept other quarantines than they do now. Check what `quarantined` lists after the last step."
+                    .formatted(input));
+          }
+        });
     if (old.history().hasLostLastEntry()) {
       steps.task(
           "The last entry of the old store's log is lost, and may have had further batches. Repeat every one whose receipt had an input version above %d."
@@ -250,6 +262,26 @@ public record Salvage(Store old, Store restored, Path folder) {
       storage.putIfAbsent(REPORT, Json.WIRE.write(report));
     }
     return report;
+  }
+
+  /** {@code noisy} has the inputs with noise so far, and nothing for those that met damage. */
+  private Map<String, List<Outcome>> outcomesOf(
+      Batch batch, long number, Map<String, Optional<NoisyQuarantines>> noisy) {
+    Map<String, List<Outcome>> outcomes = new TreeMap<>();
+    for (Batch share : Batch.byInput(Stream.ofNullable(batch).toList())) {
+      String name = share.input();
+      JobCode job = share.parts().isEmpty() ? null : jobOf(name).orElse(null);
+      Input<?> input = job == null ? null : job.input(Optional.of(name));
+      if (input != null && input.reading().isPresent()) {
+        Supplier<NoisyQuarantines> read =
+            () -> new NoisyQuarantines(new Quarantines(old, job), input);
+        noisy
+            .computeIfAbsent(name, first -> Damage.unlessDamaged(read))
+            .flatMap(it -> Damage.unlessDamaged(() -> it.of(number, share)))
+            .ifPresentOrElse(it -> outcomes.put(name, it), () -> noisy.put(name, Optional.empty()));
+      }
+    }
+    return outcomes;
   }
 
   /** Returns whether the records may stand for a source's batch in the log's lost last entries. */

@@ -199,6 +199,28 @@ class LiveFieldsTest {
     assertThat(published()).hasSize(tags.equals("['a',null]") ? 0 : 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"long", "double", "BigDecimal"})
+  void aWiderNumberIsTheSame(String type) {
+    String row = "record Row(BigDecimal id, String v, %s) {} record Seen(BigDecimal id) {}";
+    String calls = ".readAs(Seen.class, it -> new Seen(it.id()))";
+    String line = "{'id':1.5,'v':'" + "a".repeat(300) + "','n':%d,'y':'%<d'}";
+    site.ingest.trustFunctions();
+    site.deployUnchecked(row.formatted("int n, String y"), calls);
+    site.submit(line.formatted(1));
+    published();
+    assertThat(site.submit(line.formatted(20_000_000)).noise()).isOne();
+    quarantine();
+    site.rereading().deployUnchecked(row.formatted(type + " n"), calls);
+    site.build(() -> {});
+
+    site.submit(line.formatted(20_000_000));
+    assertThat(published()).isEmpty();
+
+    site.submit(line.formatted(20_000_001));
+    assertThat(published()).hasSize(1);
+  }
+
   /** Returns the line that was noise. */
   private String quarantineNoiseAndDrop(String lang) {
     String calls = ".readAs(Seen.class, it -> new Seen(it.id()))";
