@@ -22,5 +22,6 @@ We read every start of a thread and every hand-over to a pool. These had the sam
 **Fix.** Work that is marked as under way starts once it can (`Daemons.patient`). Work that its caller waits for anyway is done by the caller (`Daemons.orHere`). A local task that gets no thread fails its stage, which waits for the other tasks.
 
 **Tests.** Those that use `NoThreads`, for seven of these classes. The others were found by reading, and have no test of their own.
+A real server under load, whose limit on threads fell to 1 for moments, kept answering 503 in two of three trials before the fix, and in none after it. That trial also found [a stall in Java itself](a-worker-stalls-if-its-collector-gets-no-thread.md).
 
 **Cost.** None while threads start.
