@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -29,6 +30,7 @@ final class Poisoner {
   private final Semaphore turn = new Semaphore(1, true);
   private final AtomicLong poisonings = new AtomicLong();
   private final AtomicLong contained = new AtomicLong();
+  private final AtomicInteger removersUnderWay = new AtomicInteger();
   private boolean pending;
   private volatile boolean undisturbed;
 
@@ -42,6 +44,10 @@ final class Poisoner {
     if (!pending && Uninterruptibles.tryAcquireUninterruptibly(turn, TIME_TO_GET_A_TURN)) {
       pending = true;
       undisturbed = poisonings.get() % 2 == 0;
+      if (undisturbed) {
+        // One that began earlier would remove the page all the same.
+        Clock.within(TIME_TO_GET_A_TURN, () -> removersUnderWay.get() == 0);
+      }
       poison();
     }
     finish();
@@ -80,8 +86,13 @@ final class Poisoner {
    */
   Runnable sparing(Runnable task) {
     return () -> {
-      if (!undisturbed) {
-        task.run();
+      removersUnderWay.incrementAndGet();
+      try {
+        if (!undisturbed) {
+          task.run();
+        }
+      } finally {
+        removersUnderWay.decrementAndGet();
       }
     };
   }
