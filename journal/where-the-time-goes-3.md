@@ -109,6 +109,8 @@ They struck a second tick of 48 times the size, which left the giant deleted and
 The tick was seen after 308 s by the typical sender, and after 318 s by those that were cut off, against 100 and 112 s without faults.
 Its map took 93 s instead of 22. HDFS began to copy the zone's blocks just then, so DataNodes, tunnels and kernels had nearly four times the tasks' CPU time. Further attempts took another 27% of the task threads' time, on cores that were nearly full.
 
+No local test shows this cost. It is a ratio of times, and tests never assert on time. It also needs a zone's share of a large store, copied between machines that each have one core: a local store's blocks are copied in seconds, by DataNodes that share all cores with the tasks. No count or row differs from a run without the fault.
+
 We had no time for faults in warm ticks at this size.
 
 ## The check
@@ -124,6 +126,7 @@ Nothing was lost or wrong. Each of these was seen once:
 
 - **Nine of 478 executors were killed, with exit code 137,** in that full run. We suspect the kernel's lack of memory, but did not save its log. Large runs now stay on the pairs, and an ingest process keeps what it has once used: 0.6 GB after the build, and 1.4 GB after the 25%. An executor takes up to 2.0 GB of the machine's 4 GiB, and the other daemons 0.4. Twice both copies of a block were lost, and a stage waited for its maps again. The executor's heap [is now smaller](bugs/executors-outgrow-a-machine-of-one-core.md), which has not run at this size.
 - **`verify` has one wave of long tasks,** on three quarters of the cores that it finds at its start. Its 250 maps took 175 s each, nine tenths had ended after 236 s, and the last after 546, beside the full run and after a killed executor. We gave it up after 11.5 minutes, in its second stage of five.
+  This is open, and `SparkRunnerTest.aLargeVerifyIsCutIntoSeveralWavesOfTasks` is expected to fail. Having few shards is how background work leaves a quarter of the cores to runs. More shards need another limit on its running tasks, which Spark does not offer.
 - **105 of the zone's 163 Spark workers were not back after 45 s,** which is why `verify` had 250 tasks and not 334. All were back after 125 s, and the ingest processes after 17. Those that we looked at had logged nothing, so their old connections were probably waiting to retransmit.
 - **The full run spent 90 s on erasing removed data,** and then reported that `verify`'s pin had prevented that. As that began, the leader logged closed links to 33 workers; by reading, those were spares that it had dropped during the cut.
 

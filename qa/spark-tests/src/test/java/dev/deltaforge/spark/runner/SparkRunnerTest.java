@@ -63,6 +63,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import scala.collection.immutable.Map$;
 
 /** The runner on Spark's local mode. What takes several processes is in {@link StandaloneIT}. */
@@ -363,6 +364,18 @@ class SparkRunnerTest {
     } finally {
       threads.shutdown();
     }
+  }
+
+  /** Only then can the other machines make up for a slow one, and a lost task is short. */
+  @Test
+  @ExpectedToFail(
+      value = "background work leaves cores free by having fewer shards than cores",
+      withExceptions = AssertionError.class)
+  void aLargeVerifyIsCutIntoSeveralWavesOfTasks() {
+    start();
+    Runner verify = runner.background().uncached();
+
+    assertThat(verify.shards(1L << 40, store.partitions())).isGreaterThan(verify.cores());
   }
 
   private record Stuck(int shard) implements Task<String> {
