@@ -104,7 +104,7 @@ These had `443e3e9a0`, seed 1, some of the faults, and [the checks that were mad
 | HDFS | 10 | 1,933 | 511 | 89,410 | 0 | 121 s, after all power failed, while the third cluster started |
 | S3 | 6 | 1,263 | 83 | 46,606 | 0 | **194 s, with the leader split off** |
 
-- **That leader had no application on Spark yet,** and a build and a full run then needed one. Each try to reach the masters took over a minute, so no run failed, and `ExecutorWatchdog` is asked only once an application exists. Another server took over after 187 s, when a challenge went unanswered. This is open.
+- **That leader had no application on Spark yet,** and a build and a full run then needed one. Each try to reach the masters took over a minute, so no run failed, and `ExecutorWatchdog` is asked only once an application exists. Another server took over after 187 s, when a challenge went unanswered. [That is fixed](bugs/a-split-off-leader-keeps-the-lead-while-it-starts-spark.md).
   It repeats without load: after a failover, a split and a request for a full run, the takeover again came after 187 s. A leader that already had its application published after 55 s.
 - **The new check of `cancel` failed once on S3, by its own mistake.** The 409 came while the bucket was silent, but that fault's time began only at its end. A fault now begins before it strikes. With that time put into the same record, all checks hold.
 

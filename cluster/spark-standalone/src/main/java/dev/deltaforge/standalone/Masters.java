@@ -34,8 +34,10 @@ final class Masters {
    * Waits until a master leads and has recovered, for one registration period at most. A standby
    * ignores an application. A recovering master still knows a dead one at this server's address,
    * and would confirm ours but never give it an executor.
+   *
+   * @return false if that period has passed in vain
    */
-  static void awaitLeader(SparkConf conf) {
+  static boolean awaitLeader(SparkConf conf) {
     RpcEnv rpc =
         RpcEnv.create(
             "master-probe",
@@ -49,6 +51,7 @@ final class Masters {
     try {
       if (!over.await(REGISTRATION_PERIOD.toMillis(), TimeUnit.MILLISECONDS)) {
         LOG.warn("No Spark master leads at {}", conf.get("spark.master"));
+        return false;
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -56,6 +59,7 @@ final class Masters {
       over.countDown();
       rpc.shutdown();
     }
+    return true;
   }
 
   private static void probe(RpcEnv rpc, String url, CountDownLatch over) {

@@ -13,9 +13,12 @@ public final class StandaloneManager implements ClusterManager {
   }
 
   @Override
-  public void prepare(SparkConf conf, BooleanSupplier hasNoSuccessor) {
-    Masters.awaitLeader(conf);
+  public boolean awaitMaster(SparkConf conf) {
+    return Masters.awaitLeader(conf);
   }
+
+  @Override
+  public void prepare(SparkConf conf, BooleanSupplier hasNoSuccessor) {}
 
   @Override
   public void watch(SparkContext spark, Listener listener) {

@@ -11,7 +11,8 @@ public interface ExecutorWait {
   /**
    * Returns whether to go on. It is asked many times a second.
    *
-   * @param inVain for how long the cluster is known to have had workers, of which none has come
+   * @param inVain for how long the cluster is known to have had workers, of which none has come;
+   *     for ever if this process reaches no worker or no master
    */
   boolean goesOn(Duration inVain);
 

@@ -10,9 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has a leader resign when the cluster has workers and yet no executor comes, since they may reach
- * another server. They may also just be slow to start. So a server does this once in ten minutes,
- * and otherwise waits in full. One serves all terms of a server. Thread-safe.
+ * Has a leader resign when no master answers, or the cluster has workers and yet no executor comes,
+ * since they may reach another server. They may also just be slow to start. So a server does this
+ * once in ten minutes, and otherwise waits in full. One serves all terms of a server. Thread-safe.
  */
 public final class ExecutorWatchdog {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutorWatchdog.class);

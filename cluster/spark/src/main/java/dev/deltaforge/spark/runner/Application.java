@@ -11,6 +11,7 @@ import dev.deltaforge.spark.spi.ClusterManager;
 import dev.deltaforge.spark.worker.DriverSide;
 import dev.deltaforge.spark.worker.WorkerPlugin;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.Semaphore;
@@ -113,6 +114,12 @@ final class Application implements AutoCloseable {
   private static SparkContext connect(
       SparkConf conf, Optional<ClusterManager> manager, ExecutorWait wait) {
     try {
+      // Spark would try for another minute, and another server may reach the master at once.
+      if (manager.isPresent()
+          && !manager.get().awaitMaster(conf)
+          && !wait.goesOn(ChronoUnit.FOREVER.getDuration())) {
+        throw new IllegalStateException("this server reaches no master, and lets another lead");
+      }
       manager.ifPresent(adapter -> adapter.prepare(conf, wait::hasNoSuccessor));
       return new SparkContext(conf);
     } catch (Exception e) {

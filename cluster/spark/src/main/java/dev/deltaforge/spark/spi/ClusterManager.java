@@ -33,6 +33,14 @@ public interface ClusterManager {
   boolean manages(String masterUrl);
 
   /**
+   * Is called first. Waits a while for a master that takes applications, and returns false if this
+   * process has reached none.
+   */
+  default boolean awaitMaster(SparkConf conf) {
+    return true;
+  }
+
+  /**
    * Is called before each application starts. It may wait a while, and change the settings.
    *
    * @param hasNoSuccessor as {@link Listener#hasNoSuccessor}
