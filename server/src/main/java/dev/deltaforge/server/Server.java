@@ -135,7 +135,7 @@ public final class Server implements AutoCloseable {
     uploads.start();
     warmer = new FollowerWarmer(store, election, wakeUp);
     owners.join(listener.url());
-    var watchdog = new ExecutorWatchdog(() -> election.members().size() > 1, System::nanoTime);
+    var watchdog = new ExecutorWatchdog(election::hasRivals, System::nanoTime);
     election.join(
         listener.url(),
         peers,

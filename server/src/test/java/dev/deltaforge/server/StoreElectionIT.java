@@ -225,6 +225,18 @@ class StoreElectionIT {
   }
 
   @Test
+  void aLeaderBehindABrokenLinkKnowsOfItsRivalAndCanGiveWayToIt() throws Exception {
+    first.linkWorks = end;
+    second.linkWorks = end;
+    await(() -> first.election.members().size() == 1 && first.election.hasRivals());
+
+    first.election.resign();
+
+    await(() -> terms.size() > 1);
+    assertThat(terms).containsExactly("first", "second");
+  }
+
+  @Test
   void anOutageOfTheStorageChangesNothingEvenIfTheLeaderRecoversLast() throws Exception {
     first.storageWorks = new CompletableFuture<>();
     second.storageWorks = new CompletableFuture<>();

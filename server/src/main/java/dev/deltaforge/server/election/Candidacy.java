@@ -43,6 +43,12 @@ final class Candidacy {
   /** A server that has just lost the lead waits this much longer, so that two cannot take turns. */
   private static final Duration RELUCTANCE = Duration.ofSeconds(10);
 
+  /** A server that runs, and does not hear the leader, challenges it more often than this. */
+  private static final Duration CHALLENGED_FOR = Duration.ofSeconds(10);
+
+  /** Longer than a reluctant challenger waits for an answer. */
+  private static final Duration TURN_OF_THE_UNHEARD = Duration.ofSeconds(20);
+
   private static final int WORK_PER_GRACE = 4;
   private static final Duration LONGEST_GRACE = Duration.ofSeconds(30);
 
@@ -65,6 +71,7 @@ final class Candidacy {
   private final Stopwatch sinceOutage = new Stopwatch();
   private final Stopwatch sinceAnswer = new Stopwatch();
   private final Stopwatch sinceChallenge = new Stopwatch();
+  private final Stopwatch sinceOthersChallenge = new Stopwatch();
   private final Stopwatch sinceVacancy = new Stopwatch();
 
   /** The term that the last two timers are about. */
@@ -100,6 +107,11 @@ final class Candidacy {
   /** Returns whether another server has won the term, and is silent. Any thread may call it. */
   boolean missesLeader() {
     return peers.winnerOf(terms.current()).isPresent() && audibleLeader().isEmpty();
+  }
+
+  /** Returns whether the store has lately shown another's challenge. Any thread may call it. */
+  boolean isChallenged() {
+    return sinceOthersChallenge.isWithin(CHALLENGED_FOR);
   }
 
   /** Returns whether a challenge is about to run out, so that the next step should come soon. */
@@ -173,7 +185,8 @@ final class Candidacy {
     Duration turn = TURN.multipliedBy(peers.aheadOf(terms.hasJustLost()));
     if (isVacant()) {
       sinceVacancy.startIfStopped();
-      if (sinceVacancy.elapsed().compareTo(turn) >= 0) {
+      if (sinceVacancy.elapsed().compareTo(hasResignedUnheard() ? TURN_OF_THE_UNHEARD : turn)
+          >= 0) {
         claim();
       }
     } else if (!sinceChallenge.isRunning()) {
@@ -188,6 +201,11 @@ final class Candidacy {
       LOG.warn("The leader has not answered through the store, so this server takes over.");
       claim();
     }
+  }
+
+  /** The others learn of such a resignation only as their challenges go unanswered. */
+  private boolean hasResignedUnheard() {
+    return terms.lastLed() == terms.current() && peers.live().findAny().isEmpty() && isChallenged();
   }
 
   /** A leader that is heard may only lack its writes, and so may this server. */
@@ -270,6 +288,9 @@ final class Candidacy {
       listing = folder.list();
     }
     sinceListing.restart();
+    if (listing.challengers().stream().anyMatch(id -> !id.equals(self.id()))) {
+      sinceOthersChallenge.restart();
+    }
     hasSeenOthers |= listing.members().size() > 1 || terms.lastLed() > 0;
     terms.learn(listing.term());
     peers.update(listing.members(), terms.current());

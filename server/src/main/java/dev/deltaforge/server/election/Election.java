@@ -62,6 +62,11 @@ public interface Election extends AutoCloseable {
 
   List<Candidate> members();
 
+  /** Returns whether another server is known to run, even one that this server does not hear. */
+  default boolean hasRivals() {
+    return members().size() > 1;
+  }
+
   boolean leads();
 
   /** Returns the highest term that this server knows of. */

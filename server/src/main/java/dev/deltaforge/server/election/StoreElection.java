@@ -231,6 +231,11 @@ public final class StoreElection implements Election {
   }
 
   @Override
+  public boolean hasRivals() {
+    return Election.super.hasRivals() || (candidacy != null && candidacy.isChallenged());
+  }
+
+  @Override
   public boolean hasTermAfter(long term) {
     return folder.list().term() > term;
   }

@@ -99,7 +99,7 @@ public final class Scheduler implements Leader {
       Election election,
       Signal wakeUp,
       CompletableFuture<Void> end) {
-    this(work, schedule, election, wakeUp, end, () -> election.members().size() > 1);
+    this(work, schedule, election, wakeUp, end, election::hasRivals);
   }
 
   Scheduler(
