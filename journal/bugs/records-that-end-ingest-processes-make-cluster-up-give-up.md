@@ -10,6 +10,6 @@ Under `node`, the same verdict put an error in the log, and ten seconds before e
 
 **Fix.** An end does not count if the process had been listed by the leader, since only then does it get the job's code. An exit code of its own for retirement would not do: a full heap ends a process with the JVM's code, whether a record filled it or the heap is too small to start with.
 
-**Test.** `DaemonSupervisorTest`, and the campaign with the same seed.
+**Test.** `DaemonSupervisorTest`, and the campaign with the same seed. That rerun was crowded, and ended before it came to this fault. So we also ran `--repairs --only forgotten`: the ingest processes ended ten times, and every promise held.
 
 **Cost.** One probe a second until an ingest process is listed. One that always ends just after that is started again without a pause, and only the log's warnings show it.
