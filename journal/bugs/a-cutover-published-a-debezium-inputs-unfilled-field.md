@@ -17,7 +17,9 @@ All evidence is in the logs, so a kill, a paused source or the lack of a server 
 | Let any approval lift the hold | An approval of `deploy --hold`, given while the reload was pending, would publish the nulls. So it counts only for a removed source |
 | Hold for chained and lake sources too | They fill the field by themselves in their next batch. Scripts that deploy, run and then sync would fail at the run |
 
-**Test.** In `KafkaSourceIT`, `noCutoverPublishesAFieldThatATablesEarlierEventsDidNotFill`, `aJobThatIsLiveAtOnceWaitsForTheReloadToo` and `aRemovedSourcesFieldsStayEmptyAfterOneApproval`.
+A trial of that fix found two ways round it, since the source still trusted its mark of the fields' names, and then moved the position on. A field that a cancelled preview had filled as a `double` counted for a decimal of that name. And `--skip` after a rollback to before the reload kept the reload's position. So the source now asks the position too, and a skip takes the version from the rollback's target.
+
+**Test.** In `KafkaSourceIT`, `noCutoverPublishesAFieldThatATablesEarlierEventsDidNotFill`, `aReloadThatNoLongerCountsFillsNoField`, `aJobThatIsLiveAtOnceWaitsForTheReloadToo` and `aRemovedSourcesFieldsStayEmptyAfterOneApproval`. A script in `qa/defects/sources` kills a server during the hold.
 
 **Cost.** A Debezium source makes one empty batch for each change of its input's schema, and one after the upgrade. A job with a new field goes live only after a run has published the reload, or that batch if `absent` names the field. A removed source costs one approval. Other runs read nothing more.
 A rollback to before the reload brings back the records as they were, without the field.

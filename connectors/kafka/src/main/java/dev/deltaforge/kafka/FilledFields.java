@@ -8,8 +8,12 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.json.Json;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -39,7 +43,7 @@ final class FilledFields {
     Map<String, String> position = addedTo(intake.position(), intake, format);
     var marks = new BatchMarks(intake::mark);
     if (format.isDebezium()) {
-      check(intake.fields(), format, from, marks);
+      check(intake, intake.fields(), format, from, marks);
     }
     if (!position.equals(intake.position())) {
       // Only a batch brings a position to a version.
@@ -50,8 +54,10 @@ final class FilledFields {
   }
 
   /** {@code kept} are the fields that the events after these offsets will fill. */
-  static void check(Shape.Struct kept, MessageFormat format, Offsets from, BatchMarks marks) {
-    List<String> lacking = from.sum() == 0 ? List.of() : lacking(kept, format, marks);
+  static void check(
+      Intake intake, Shape.Struct kept, MessageFormat format, Offsets from, BatchMarks marks) {
+    List<String> lacking =
+        from.sum() == 0 ? List.of() : lacking(intake, intake.position(), kept, format, marks);
     if (!lacking.isEmpty()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
@@ -68,12 +74,23 @@ final class FilledFields {
     marks.put(FILLED, Json.WIRE.tree(pathsIn(kept, "").sorted().toList()).toString());
   }
 
-  /** Returns those of the fields that the input has gained since these marks were saved. */
-  static List<String> lacking(Shape.Struct kept, MessageFormat format, BatchMarks marks) {
+  /**
+   * Returns those of the fields that the input has gained since this position and these marks. The
+   * position leaves out what a cancelled deployment or a skipped reload had filled.
+   */
+  static List<String> lacking(
+      Intake intake,
+      Map<String, String> position,
+      Shape.Struct kept,
+      MessageFormat format,
+      BatchMarks marks) {
     if (!marks.has(FILLED)) {
       return List.of();
     }
-    List<String> filled = List.of(marks.read(FILLED, String[].class));
+    Set<String> filled = new HashSet<>(List.of(marks.read(FILLED, String[].class)));
+    Optional.ofNullable(position.get(Intake.FILLED_SCHEMA))
+        .flatMap(it -> intake.fieldsOf(Integer.parseInt(it)))
+        .ifPresent(it -> filled.retainAll(pathsIn(it, "").collect(Collectors.toSet())));
     return pathsIn(kept, "")
         .filter(it -> !filled.contains(it) && !wasNull(it.split("\\.", 2)[0], format, marks))
         .toList();

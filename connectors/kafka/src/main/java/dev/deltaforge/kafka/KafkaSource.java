@@ -70,7 +70,7 @@ final class KafkaSource implements Source {
   public void read(Intake intake) throws IOException, InterruptedException {
     require(
         !format.isDebezium() || intake.input().orderField().isEmpty(),
-        "The input '%s' is ordered by a field, so it would ignore some of the table's changes. Leave out its orderedBy."
+        "The input '%s' is ordered by a field, so it would ignore some of the table's changes. Leave out its orderedBy, or once it has had a batch, migrate to a new input without one."
             .formatted(intake.input().name()));
     try {
       for (long deadline = Brokers.deadline(); !catchUpUnderOneLeader(intake); ) {

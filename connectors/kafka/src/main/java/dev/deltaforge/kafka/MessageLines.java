@@ -49,7 +49,7 @@ final class MessageLines implements FileSource {
       throws IOException {
     Shape.Struct fields = intake.fields();
     if (format.isDebezium()) {
-      FilledFields.check(fields, format, from, marks);
+      FilledFields.check(intake, fields, format, from, marks);
     }
     List<List<MessageChange>> parts = convert(intake, fields, format, batch.messages());
     var columns = new ColumnHistory(format, marks, fields.names());

@@ -59,7 +59,12 @@ record RewindConsent(Intake intake, Intake.Rewind rewind, Topic topic, MessageFo
     }
     if (intake.reloads() && format.isDebezium() && !format.skipped().isEmpty()) {
       List<String> gained =
-          FilledFields.lacking(intake.fields(), format, new BatchMarks(intake::lastInHistory));
+          FilledFields.lacking(
+              intake,
+              rewind.left(),
+              intake.fields(),
+              format,
+              new BatchMarks(intake::lastInHistory));
       if (!gained.isEmpty()) {
         missing.add(
             "The rows of the messages that 'skip' leaves out lack the new fields %s, unless you have submitted a new snapshot since their deployment"

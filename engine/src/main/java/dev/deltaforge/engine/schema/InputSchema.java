@@ -209,10 +209,15 @@ public record InputSchema(
     return SchemaEvolution.hasAllFields(current(), other);
   }
 
-  /** As {@link #hasAllFieldsOf}, for the batches of a version. True if it is another store's. */
-  public boolean hadAllFieldsOf(int version, Shape.Struct other) {
+  /** Returns the fields of a version's batches that still count. None if it is another store's. */
+  public Optional<Shape.Struct> lastingFieldsOf(int version) {
     int lasting = isAbandonedBefore(version, number()) ? abandoned.get(version) : version;
-    return version >= versions.size() || SchemaEvolution.hasAllFields(versions.get(lasting), other);
+    return version < versions.size() ? Optional.of(versions.get(lasting)) : Optional.empty();
+  }
+
+  /** As {@link #hasAllFieldsOf}, for the {@link #lastingFieldsOf} a version, if it has any. */
+  public boolean hadAllFieldsOf(int version, Shape.Struct other) {
+    return lastingFieldsOf(version).map(it -> SchemaEvolution.hasAllFields(it, other)).orElse(true);
   }
 
   /** Returns false once a field has been dropped. */

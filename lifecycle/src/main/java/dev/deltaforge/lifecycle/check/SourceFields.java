@@ -99,7 +99,7 @@ final class SourceFields {
                       source,
                       isRemoved
                           ? "That source is removed. Add it again and reload it, or approve, which leaves those fields empty."
-                          : "Do what `source sync` asks for, and run: the job then goes live. An approval counts only once that source is removed.");
+                          : "Do what `source sync` asks for, and run. Until then, an approval lifts this only if that source is removed.");
           var finding = new FailedCheck("source " + source, 0, null, digest, message, List.of());
           if (!isRemoved || !approvals.cover(finding)) {
             findings.add(finding);

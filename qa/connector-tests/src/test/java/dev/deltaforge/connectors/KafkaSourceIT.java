@@ -727,6 +727,41 @@ class KafkaSourceIT {
         .satisfies(row -> assertThat(row.path("text").asText()).isEqualTo("1"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"retyped", "skipped", "replayed past the skip"})
+  void aReloadThatNoLongerCountsFillsNoField(String way) throws Exception {
+    library.deployBooksOf("String id");
+    add(Map.of("format", "debezium"));
+    send(0, "a", INSERT.formatted("{\"id\": \"a\", \"text\": 1}"));
+    synced(Resume.NONE);
+    String fields = "String id, java.util.Optional<%s> text";
+    library.deployBooksOf(fields.formatted(way.equals("retyped") ? "Double" : "Long"));
+    synced(Resume.RELOAD);
+
+    if (way.equals("retyped")) {
+      new Deployments(library.store).cancel(2);
+      library.deployBooksOf(fields.formatted("Long"));
+    } else {
+      library.store.rollBack("undo", 1, true);
+      published();
+      long undone = library.store.head().number();
+      assertThatThrownBy(() -> synced(Resume.SKIP)).hasMessageContaining("[text]");
+      published();
+      if (!way.equals("skipped")) {
+        library.store.rollBack("undo again", undone, true);
+        published();
+        catchThrowable(() -> synced(Resume.REPLAY));
+      }
+    }
+    stops("[text]");
+    published();
+    heldCutover();
+
+    synced(Resume.RELOAD, MISSING);
+    cutOver();
+    assertThat(published()).isEqualTo("a=1");
+  }
+
   @Test
   void aJobThatIsLiveAtOnceWaitsForTheReloadToo() throws Exception {
     library.deployBooksOf("String id");

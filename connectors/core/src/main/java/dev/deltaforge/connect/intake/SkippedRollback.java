@@ -10,6 +10,7 @@ import dev.deltaforge.store.model.SourcePosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -27,9 +28,20 @@ record SkippedRollback(long from, SourcePoint to) {
   /** Has the last step that had no batch. No version records such a step. */
   static final String NOTE = "/note";
 
+  /** Returns how far the source had read. Its records have only the fields that they had before. */
+  static SourcePoint pointAfter(SourcePosition paused) {
+    SourcePoint read = paused.point();
+    if (read.filledSchema().isEmpty() || paused.paused().position().isEmpty()) {
+      return read;
+    }
+    Map<String, String> position = new TreeMap<>(read.position());
+    position.put(SourcePoint.FILLED_SCHEMA, "" + paused.paused().filledSchema().orElse(0));
+    return new SourcePoint(read.step(), position, read.reloads(), read.of(), read.pausedAfter());
+  }
+
   /** Returns the marks of the step that ends a pause by skipping. */
   static Map<String, String> marksOf(SourcePosition paused) {
-    var skip = new SkippedRollback(paused.paused().step(), paused.point());
+    var skip = new SkippedRollback(paused.paused().step(), pointAfter(paused));
     return skip.from == skip.to.step()
         ? Map.of()
         : Map.of(MARK, new String(Json.WIRE.write(skip), UTF_8));

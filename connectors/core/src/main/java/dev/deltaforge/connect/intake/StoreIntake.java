@@ -152,7 +152,10 @@ final class StoreIntake implements Intake, AutoCloseable {
                   canSkip
                       ? ", and `source sync --skip` goes on without it"
                       : ". This source cannot skip, so correct its table first"));
-      moveAlone(order.batchOf(spec), start.position(), () -> SkippedRollback.marksOf(at));
+      moveAlone(
+          order.batchOf(spec),
+          SkippedRollback.pointAfter(at).position(),
+          () -> SkippedRollback.marksOf(at));
     }
     if (!reloads()
         && (start.reloads() || HALF_DONE.stream().anyMatch(it -> mark(it).isPresent()))) {
@@ -194,6 +197,11 @@ final class StoreIntake implements Intake, AutoCloseable {
   @Override
   public int schemaVersion() {
     return Schemas.in(store).of(input).number();
+  }
+
+  @Override
+  public Optional<Shape.Struct> fieldsOf(int schemaVersion) {
+    return Schemas.in(store).of(input).lastingFieldsOf(schemaVersion);
   }
 
   /** A batch may have been parsed in any version after the one that its read began in. */

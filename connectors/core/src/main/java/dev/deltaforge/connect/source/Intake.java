@@ -34,6 +34,9 @@ public interface Intake {
   /** Returns the version of the input's schema, for {@link #hasGainedFieldsSince}. */
   int schemaVersion();
 
+  /** Returns the fields that records of a version still have, unless that version is unknown. */
+  Optional<Shape.Struct> fieldsOf(int schemaVersion);
+
   /** Returns whether records that were taken under that version may lack a field of today's. */
   boolean hasGainedFieldsSince(int schemaVersion);
 
