@@ -96,3 +96,9 @@ SELECT s.id, c.customer FROM shops s FULL JOIN customers c ON s.id = c.customer 
 SELECT qty, COUNT(*) FROM orders o GROUP BY qty HAVING EXISTS (SELECT 1 FROM shops WHERE id = o.qty) OR EXISTS (SELECT 1 FROM shops WHERE staff = o.qty)
 SELECT n, (SELECT MAX(staff) - g.n FROM shops) FROM (SELECT qty AS n, customer AS m FROM orders) g GROUP BY n, m
 SELECT a, (SELECT MAX(staff) + g.a FROM shops) FROM (VALUES (1, 2), (3, 4)) g (a, b) GROUP BY a, b
+SELECT (SELECT age FROM customers c WHERE c.customer = o.customer) AS k, COUNT(*) FROM orders o GROUP BY (SELECT age FROM customers c WHERE c.customer = o.customer)
+SELECT COUNT(*), CASE WHEN qty > (SELECT AVG(qty) FROM orders) THEN 'high' ELSE 'low' END AS qty FROM orders GROUP BY CASE WHEN qty > (SELECT AVG(qty) FROM orders) THEN 'high' ELSE 'low' END
+SELECT city, customer IN (SELECT customer FROM customers), COUNT(*) FROM orders GROUP BY customer IN (SELECT customer FROM customers), city
+SELECT qty + (SELECT COUNT(DISTINCT city) FROM shops), qty + (SELECT COUNT(city) FROM shops), COUNT(*) FROM orders GROUP BY qty + (SELECT COUNT(city) FROM shops), qty + (SELECT COUNT(DISTINCT city) FROM shops)
+SELECT qty + (SELECT COUNT(*) FROM shops), COUNT(*) FROM orders GROUP BY qty + (SELECT COUNT(*) FROM shops) ORDER BY qty + (SELECT COUNT(*) FROM shops) DESC LIMIT 2
+SELECT *, (SELECT MAX(age) FROM customers c WHERE c.city = s.city) FROM shops s ORDER BY (SELECT MAX(age) FROM customers c WHERE c.city = s.city), id LIMIT 3

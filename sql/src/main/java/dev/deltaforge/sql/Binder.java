@@ -135,6 +135,7 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
     List<Column> items = new ArrayList<>();
     var list = new SqlNodeList(at);
     List<Output> columns = new ArrayList<>();
+    List<SqlNode> asWritten = new ArrayList<>();
     for (SqlNode item : written.getSelectList()) {
       for (Column column : columnsOf(item, names)) {
         String inner = unique(column.isNamed() ? column.name() : "column", taken);
@@ -142,6 +143,7 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
         list.add(SqlStdOperatorTable.AS.createCall(at, value, new SqlIdentifier(inner, at)));
         columns.add(new Output(column.name(), column.isNamed(), column.width(), inner));
         items.add(column);
+        asWritten.add(SqlUtil.stripAs(item));
       }
     }
     SqlSelect select = QueryParser.select((SqlNodeList) written.operand(0), list);
@@ -149,7 +151,8 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
     select.setWhere(names.node(written.getWhere()));
     Names later = names.with(items, Clash.COLUMN_WINS);
     if (written.getGroup() != null) {
-      select.setGroupBy(each(written.getGroup(), it -> key(it, later, names.from().columns)));
+      select.setGroupBy(
+          each(written.getGroup(), it -> key(it, later, names.from().columns, asWritten)));
     }
     // PostgreSQL refuses a column that no group has, so there the alias is meant, as elsewhere.
     List<SqlNode> groups =
@@ -163,7 +166,7 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
     select.setHaving(names.with(items, ungrouped).node(written.getHaving()));
     select.setQualify(names.with(items, Clash.REFUSED).node(written.getQualify()));
     if (written.hasOrderBy()) {
-      select.setOrderBy(each(written.getOrderList(), it -> key(it, later, List.of())));
+      select.setOrderBy(each(written.getOrderList(), it -> key(it, later, List.of(), asWritten)));
     }
     OuterColumns.hideIn(select, outerTables, ownTables, groups);
     SqlNodeList order = select.getOrderList();
@@ -224,11 +227,12 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
   }
 
   /** In GROUP BY and ORDER BY, a bare name is a selected column, unless one of these hides it. */
-  private static SqlNode key(SqlNode key, Names names, List<Column> hiding) {
+  private static SqlNode key(
+      SqlNode key, Names names, List<Column> hiding, List<SqlNode> selected) {
     SqlParserPos at = key.getParserPosition();
     if (isDirection(key)) {
       SqlCall call = (SqlCall) key;
-      return call.getOperator().createCall(at, key(call.operand(0), names, hiding));
+      return call.getOperator().createCall(at, key(call.operand(0), names, hiding, selected));
     } else if (key instanceof SqlLiteral constant && !constant.toString().matches("\\d{1,9}")) {
       throw refusal(key, "A constant in GROUP BY or ORDER BY must be the number of a column");
     } else if (key instanceof SqlIdentifier name
@@ -240,6 +244,12 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
         boolean agree = found.stream().allMatch(it -> same(it.at(key).node(), first));
         int index = names.aliases().indexOf(agree ? found.get(0) : Names.only(key, found));
         return SqlLiteral.createExactNumeric(Integer.toString(index + 1), at);
+      }
+    }
+    // Each binding of a subquery has other aliases, so Calcite would take it for another value.
+    for (int i = 0; i < selected.size() && has(key, SqlSelect.class::isInstance); i++) {
+      if (same(key, selected.get(i)) && key.toString().equals(selected.get(i).toString())) {
+        return SqlLiteral.createExactNumeric(Integer.toString(i + 1), at);
       }
     }
     return names.node(key);
