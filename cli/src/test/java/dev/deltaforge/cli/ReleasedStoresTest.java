@@ -128,6 +128,19 @@ class ReleasedStoresTest extends UpgradeChecks {
     assertThat(salvaged.get("resend").findValuesAsText("id")).containsExactly("next");
   }
 
+  @Test
+  void aStoreThatHasLostAnEntryIsSealedAllTheSame() throws IOException {
+    Path old = ReleasedStore.unpack(8, "notes", folder).path();
+    Path backup = ReleasedStore.unpack(8, "notes", folder.resolve("backup")).path();
+    Files.delete(old.resolve("logs/batches/0/1"));
+    Path out = folder.resolve("out");
+    Path restored = folder.resolve("restored");
+
+    json("restore", backup, restored, "--catch-up-from", old, "--take-over", "--salvage", out);
+
+    json("submit", restored, Files.writeString(folder.resolve("next"), nextBatch("notes")));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void uploadsGoOnWhileTheGuardRefusesTheReleasesJob(int format) throws IOException {

@@ -155,15 +155,47 @@ class RepairCommandTest {
         .contains("Files fetched: 0. Still lost: 1");
   }
 
-  @Test
-  void theLastEntryOfALogIsNeverGivenUp() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"versions", "batches"})
+  void aLogWhoseLastEntryIsGivenUpNeverGoesBackAndCanBeSalvaged(String log) throws IOException {
     publish(50, 51);
+    publish(51, 52);
 
-    giveUp("logs/versions/");
+    giveUp("logs/%s/0/3".formatted(log));
 
+    assertThat(store.resolve("logs/%s/0/3".formatted(log))).isEmptyFile();
+    run("status", store).failed(1, "logs/%s/0/3".formatted(log));
+    assertThat(run("repair", store, "--from", backup).out()).contains("restore --salvage");
+    Path out = folder.resolve("out");
+    json("restore", backup, folder.resolve("new"), "--catch-up-from", store, "--salvage", out);
+    assertThat(Folders.rows(out.resolve("records.crawl.jsonl")))
+        .hasSize(log.equals("versions") ? 51 : 52);
+  }
+
+  @Test
+  void theLastEntryOfARegisterIsNeverGivenUp() throws IOException {
+    Path last =
+        Folders.files(store.resolve("logs/deployment/0")).stream()
+            .filter(it -> !it.getFileName().toString().startsWith("."))
+            .max(Path::compareTo)
+            .orElseThrow();
+
+    giveUp("logs/deployment/");
+
+    assertThat(last).isNotEmptyFile();
+  }
+
+  @Test
+  void aProcessThatHasTheLastVersionGoesOnAfterItIsGivenUp() throws IOException {
+    publish(50, 51);
+    try (Store server = Store.open(Storage.at(store.toString()))) {
+      assertThat(server.head().number()).isEqualTo(2);
+
+      giveUp("logs/versions/");
+
+      assertThat(server.head().number()).isEqualTo(2);
+    }
     assertThat(store.resolve("logs/versions/0/1")).isEmptyFile();
-    assertThat(store.resolve("logs/versions/0/2")).isNotEmptyFile();
-    assertThat(json("repair", store, "--from", backup).get("fetched")).hasSize(2);
   }
 
   @Test

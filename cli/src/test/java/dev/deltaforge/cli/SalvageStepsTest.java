@@ -618,7 +618,7 @@ class SalvageStepsTest extends SourceCase {
     Path out = folder.resolve("out");
 
     run("restore", backup, restored, "--catch-up-from", store, "--take-over", "--salvage", out)
-        .failed(1, "Cannot seal", "--no-catch-up");
+        .failed(1, "Cannot seal", "only the backup", "without --take-over", "--no-catch-up");
     JsonNode report = json("restore", backup, restored, "--catch-up-from", store, "--salvage", out);
     json("restore", backup, restored, "--no-catch-up");
 

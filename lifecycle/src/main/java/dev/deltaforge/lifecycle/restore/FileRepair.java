@@ -101,13 +101,18 @@ public final class FileRepair {
     List<String> gone = lost.stream().filter(this::isOutOfReach).toList();
     storage.delete(
         gone.stream().filter(it -> !it.startsWith(Folders.LOGS) || isFiller(it)).toList());
-    gone.stream().filter(this::hasNextEntry).forEach(it -> FolderCopier.emptyFile(storage, it));
+    gone.stream().filter(this::mayBeEmptied).forEach(it -> FolderCopier.emptyFile(storage, it));
   }
 
-  /** Without its last entry a log has no state, so that one's disks are awaited for good. */
-  private boolean hasNextEntry(String file) {
+  /**
+   * Nothing can be salvaged without a register's last entry, so that one's disks are awaited for
+   * good.
+   */
+  private boolean mayBeEmptied(String file) {
     if (!file.startsWith(Folders.LOGS) || !Folders.nameOf(file).matches("[0-9]{1,18}")) {
       return false;
+    } else if (!IN_REGISTER.matcher(file).matches()) {
+      return true;
     }
     String epoch = Folders.parentOf(file);
     String next = "/" + (Long.parseLong(Folders.nameOf(file)) + 1);

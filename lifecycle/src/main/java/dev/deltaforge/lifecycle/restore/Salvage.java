@@ -161,8 +161,7 @@ public record Salvage(Store old, Store restored, Path folder) {
     List<Records> records = new ArrayList<>();
     NavigableMap<Long, Receipt> toSend = new TreeMap<>();
     receipts.forEach(it -> toSend.put(it.number(), it));
-    Optional<Base> base =
-        Damage.unlessDamaged(() -> base(toSend, old.head().number()).orElse(null));
+    Optional<Base> base = Damage.unlessDamaged(() -> base(toSend, Long.MAX_VALUE).orElse(null));
     Optional<Version> head = Damage.unlessDamaged(old::head);
     base.ifPresent(it -> passOnWhatNoBatchBrings(it, head));
     long covered =
@@ -440,15 +439,15 @@ public record Salvage(Store old, Store restored, Path folder) {
 
   private Optional<Base> newestReadable(long lastVersion) {
     long oldest = old.kept().oldest();
-    for (long number = lastVersion; number >= oldest; number = old.numberBefore(number)) {
-      long own = number;
-      Optional<Base> base =
-          Damage.unlessDamaged(() -> new Base(old.state(own), old.version(own).inputVersion()));
-      if (base.isPresent()) {
-        return base;
-      }
-    }
-    return Optional.empty();
+    return old.history()
+        .readableVersions()
+        .takeWhile(it -> it.number() >= oldest)
+        .filter(it -> it.number() <= lastVersion)
+        .flatMap(
+            it ->
+                Damage.unlessDamaged(() -> new Base(old.state(it.number()), it.inputVersion()))
+                    .stream())
+        .findFirst();
   }
 
   /** Returns whether every input was written. */

@@ -37,6 +37,7 @@ public record Takeover(Restore restore, Store old) {
     restore.catchUpFrom(old);
     var unused =
         afterSeal(
+            true,
             () -> {
               restore.catchUpFrom(old);
               return Optional.empty();
@@ -52,12 +53,13 @@ public record Takeover(Restore restore, Store old) {
           Stop its servers, repeat the command without --take-over, and then with --no-catch-up alone."""
             .formatted(old.storage().location()));
     Salvage.prepare(folder);
-    var unused = restore.catchUpOrRestoreBackup(old);
-    return afterSeal(() -> restore.catchUpOrSalvage(old, folder));
+    boolean hasCaughtUp = restore.catchUpOrRestoreBackup(old);
+    return afterSeal(hasCaughtUp, () -> restore.catchUpOrSalvage(old, folder));
   }
 
-  private Optional<Salvage.Report> afterSeal(Supplier<Optional<Salvage.Report>> catchUp) {
-    seal();
+  private Optional<Salvage.Report> afterSeal(
+      boolean hasCaughtUp, Supplier<Optional<Salvage.Report>> catchUp) {
+    seal(hasCaughtUp);
     Optional<Salvage.Report> salvaged;
     try {
       salvaged = catchUp.get();
@@ -96,19 +98,25 @@ public record Takeover(Restore restore, Store old) {
             .formatted(restore.location(), version));
   }
 
-  private void seal() {
+  private void seal(boolean hasCaughtUp) {
     boolean wasSealed = old.succession().seal().isPresent();
     try (Storage target = Storage.at(restore.location())) {
       old.succession().sealFor(target.location());
     } catch (DeltaForgeException e) {
-      throw wasSealed
-          ? e
-          : e.reworded(
-              """
+      String message =
+          hasCaughtUp
+              ? """
               Cannot seal %s, so %s has caught up but has not taken over. %s
               If that lasts, stop all that writes to the old store, catch up once more, and then \
               restore with --no-catch-up, which keeps all that the restored store has got."""
-                  .formatted(old.storage().location(), restore.location(), e.getMessage()));
+              : """
+              Cannot seal %s, so nothing was salvaged, and %s has only the backup or an earlier copy. %s
+              If that lasts, stop all that writes to the old store, and repeat the command without --take-over. \
+              Then restore with --no-catch-up, and take the salvage's steps.""";
+      throw wasSealed
+          ? e
+          : e.reworded(
+              message.formatted(old.storage().location(), restore.location(), e.getMessage()));
     }
   }
 

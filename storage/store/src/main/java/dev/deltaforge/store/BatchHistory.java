@@ -90,7 +90,7 @@ record BatchHistory(Store store, StoreLogs logs) {
     versions.put(0L, null);
     store
         .kept()
-        .readableFrom(store.kept().oldest())
+        .readable()
         .takeWhile(it -> it.inputVersion() > after)
         .filter(it -> it.number() <= head.number() && it.inputVersionBefore() < it.inputVersion())
         .forEach(

@@ -9,6 +9,7 @@ import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A store's log of batches, as a restore compares it with another store's . */
 public final class BatchLogComparison {
@@ -88,12 +90,15 @@ public final class BatchLogComparison {
     return logs.batches().lostSlots().contains(logs.batches().entries().lastKey());
   }
 
+  /** See {@link dev.deltaforge.store.metadata.VersionLog#stillReadable}. */
+  public Stream<Version> readableVersions() {
+    return logs.versions().stillReadable();
+  }
+
   /** Returns by number the later batches' ids that readable versions list, even expired ones. */
   public Map<Long, String> idsInVersionsAfter(long inputVersion) {
     Map<Long, String> ids = new HashMap<>();
-    store
-        .kept()
-        .readableFrom(1)
+    readableVersions()
         .takeWhile(it -> it.inputVersion() > inputVersion)
         .filter(it -> it.batchIds() != null)
         .forEach(

@@ -261,28 +261,25 @@ public final class KeptVersions {
 
   /** Returns at most {@code limit} of those that are not damaged, newest first, without 0. */
   public List<Version> history(int limit) {
-    return readableFrom(oldest()).limit(limit).toList();
+    return readable().limit(limit).toList();
   }
 
   /** Returns all but version 0, and reads each when it is asked for. Throws at a damaged one. */
   public Stream<Version> newestFirst() {
-    return numbersFrom(oldest()).flatMap(number -> logs.versions().version(number).stream());
+    return numbers().flatMap(number -> logs.versions().version(number).stream());
   }
 
-  /**
-   * As {@link #newestFirst}, but passes over damaged entries. It goes back to {@code oldest}, or as
-   * far as clean-up has left entries, which outlast their versions.
-   */
-  Stream<Version> readableFrom(long oldest) {
-    return numbersFrom(oldest)
+  /** As {@link #newestFirst}, but passes over damaged entries. */
+  Stream<Version> readable() {
+    return numbers()
         .flatMap(number -> Damage.unlessDamaged(() -> logs.versions().version(number)).stream())
-        .takeWhile(Optional::isPresent)
-        .map(Optional::get);
+        .flatMap(Optional::stream);
   }
 
-  private Stream<Long> numbersFrom(long oldest) {
+  private Stream<Long> numbers() {
+    long oldest = Math.max(1, oldest());
     return Stream.iterate(
-        logs.versions().head().number(), it -> it >= Math.max(1, oldest), logs.versions()::before);
+        logs.versions().head().number(), it -> it >= oldest, logs.versions()::before);
   }
 
   /** Returns the confirmed number of the oldest version that has not expired. */

@@ -6,7 +6,6 @@ import dev.deltaforge.store.io.Privacy;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.CommitLog;
 import dev.deltaforge.store.log.EntryFile;
-import dev.deltaforge.store.log.Register;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +30,7 @@ final class FormatUpgrade {
 
   private final Storage storage;
   private final Supplier<StoreLogs> unguarded;
-  private volatile Register<?> deployment;
+  private volatile StoreLogs own;
 
   /** The upgrade writes through {@code unguarded}, a second view of the same logs. */
   FormatUpgrade(Storage storage, Supplier<StoreLogs> unguarded) {
@@ -41,7 +40,7 @@ final class FormatUpgrade {
 
   /** Takes the format from these logs, which usually have read it already, and returns them. */
   StoreLogs of(StoreLogs logs) {
-    deployment = logs.deployment();
+    own = logs;
     return logs;
   }
 
@@ -51,11 +50,14 @@ final class FormatUpgrade {
   }
 
   private void run() {
-    if (deployment.hasEarlierFormat()) {
+    if (own.deployment().hasEarlierFormat()) {
       requireRoom();
       Privacy.narrow(storage);
       StoreLogs logs = unguarded.get();
       try (BatchLog batches = logs.batches()) {
+        if (own.batches().readsPastLostEntries()) {
+          batches.readPastLostEntries(() -> logs.versions().head().inputVersion());
+        }
         batches.raiseFormat();
       }
       logs.retentionState().raiseFormat();

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The published versions. An entry's summary is the version, and its body the state. */
 public final class VersionLog {
@@ -288,6 +289,17 @@ public final class VersionLog {
         .mapToObj(it -> Damage.unlessDamaged(() -> log.read(it, VersionLog::inlineIn)))
         .flatMap(it -> it.flatMap(entry -> entry).stream())
         .toList();
+  }
+
+  /**
+   * Returns the versions, also expired ones, whose entries can be read, newest first and without 0.
+   * It goes by slots, so unlike {@link #before} it does not need the newest entry.
+   */
+  public Stream<Version> stillReadable() {
+    return Stream.iterate(log.head(), slot -> slot > 0, slot -> slot - 1)
+        .flatMap(slot -> Damage.unlessDamaged(() -> log.read(slot, VersionLog::versionIn)).stream())
+        .takeWhile(Optional::isPresent)
+        .map(Optional::get);
   }
 
   private static Inline inlineIn(EntryFile entry) {
