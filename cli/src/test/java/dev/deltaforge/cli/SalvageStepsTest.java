@@ -474,6 +474,17 @@ class SalvageStepsTest extends SourceCase {
     assertThat(published(restored)).isEqualTo("a=1 b=5");
   }
 
+  @Test
+  void aStepAsksForWhatOnlyADamagedVersionMayHaveHad() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    publish(store, "b=1");
+    loseLastEntryAndItsWitness();
+    Files.write(store.resolve("logs/versions/0/2"), new byte[0]);
+
+    assertThat(follow(salvageSteps(), task -> {})).anyMatch(it -> it.contains("above 1"));
+  }
+
   /** As the error about a missing last entry advises. */
   private void loseLastEntryAndItsWitness() throws IOException {
     Path entry = lastEntry();
@@ -525,10 +536,14 @@ class SalvageStepsTest extends SourceCase {
     correctAFile();
     json("submit", store, file("lost=1"));
     loseUploads();
+    Path early = folder.resolve("rehearsal");
+    json("restore", backup, restored, "--catch-up-from", store, "--salvage", early);
     JsonNode steps = salvageSteps();
 
     assertThat(salvageSteps()).isNotEmpty().isEqualTo(steps);
 
+    run("restore", backup, restored, "--catch-up-from", store, "--take-over", "--salvage", early)
+        .failed(2, "by a salvage");
     run("restore", backup, restored, "--catch-up-from", store, "--take-over")
         .failed(2, "by a salvage", "resend.json");
   }

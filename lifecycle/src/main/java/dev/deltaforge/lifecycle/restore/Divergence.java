@@ -27,6 +27,8 @@ public final class Divergence {
       long published = Damage.unlessDamaged(() -> old.head().inputVersion()).orElse(0L);
       if (published > Math.max(old.accepted(), restored.accepted())) {
         lacking.accept("the batches after input version " + old.accepted());
+      } else if (old.history().hasLostVersionAfter(restored)) {
+        lacking.accept("whatever its damaged newest version had");
       }
     } finally {
       findLackingChanges(old, restored, lacking);

@@ -50,6 +50,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -117,12 +118,22 @@ public record Salvage(Store old, Store restored, Path folder) {
   /** A state whose inputs are the result of the batches up to a number. */
   private record Base(State state, long upTo) {}
 
-  /** Returns what a salvage has left in a folder, if it has got so far. */
-  public static Optional<Report> reportIn(Path folder) throws IOException {
-    Path file = folder.resolve(REPORT);
-    return Files.exists(file)
-        ? Optional.of(Json.WIRE.read(Files.readAllBytes(file), Report.class))
+  /** Notes that a folder has the salvage of a sealed store, unlike a rehearsal's. */
+  static void markAsFinal(Path folder, Store restored) {
+    try (Storage storage = Storage.at(folder.toString())) {
+      storage.putIfAbsent(markOf(restored), new byte[0]);
+    }
+  }
+
+  /** Returns the report in a folder, if it is that by which this store has taken over. */
+  public static Optional<Report> finalReportIn(Path folder, Store restored) throws IOException {
+    return Files.exists(folder.resolve(markOf(restored)))
+        ? Optional.of(Json.WIRE.read(Files.readAllBytes(folder.resolve(REPORT)), Report.class))
         : Optional.empty();
+  }
+
+  private static String markOf(Store restored) {
+    return ".for-" + UUID.nameUUIDFromBytes(Json.WIRE.write(restored.identity()));
   }
 
   /** Makes the folder, or throws if it holds anything. */
@@ -251,6 +262,11 @@ public record Salvage(Store old, Store restored, Path folder) {
       steps.task(
           "The last entry of the old store's log is lost, and may have had further batches. Repeat every one whose receipt had an input version above %d."
               .formatted(old.accepted()));
+    } else if (old.history().hasLostVersionAfter(restored)
+        || published > Math.max(covered, old.accepted())) {
+      steps.task(
+          "The old store's newest version is damaged, and may have had batches that its log has lost. Repeat any whose receipt had an input version above %d."
+              .formatted(Math.max(covered, old.accepted())));
     }
     sources.settle(steps);
     steps.run(records.isEmpty() && needsVersionWithoutBatches());

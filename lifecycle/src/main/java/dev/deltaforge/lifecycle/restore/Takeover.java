@@ -54,7 +54,17 @@ public record Takeover(Restore restore, Store old) {
             .formatted(old.storage().location()));
     Salvage.prepare(folder);
     boolean hasCaughtUp = restore.catchUpOrRestoreBackup(old);
-    return afterSeal(hasCaughtUp, () -> restore.catchUpOrSalvage(old, folder));
+    return afterSeal(
+        hasCaughtUp,
+        () -> {
+          Optional<Salvage.Report> report = restore.catchUpOrSalvage(old, folder);
+          if (report.isPresent()) {
+            try (Store restored = openRestored()) {
+              Salvage.markAsFinal(folder, restored);
+            }
+          }
+          return report;
+        });
   }
 
   private Optional<Salvage.Report> afterSeal(

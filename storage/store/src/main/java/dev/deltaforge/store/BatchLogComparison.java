@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.FolderCopier;
@@ -88,6 +89,12 @@ public final class BatchLogComparison {
   /** Returns whether the last entry is lost, so that nothing says how many batches it had. */
   public boolean hasLostLastEntry() {
     return logs.batches().lostSlots().contains(logs.batches().entries().lastKey());
+  }
+
+  /** Returns whether the newest version is damaged, and is later than any of a copy. */
+  public boolean hasLostVersionAfter(Store copy) {
+    return Damage.foundBy(store::head).isPresent()
+        && logs.versions().count() > copy.history().logs.versions().count();
   }
 
   /** See {@link dev.deltaforge.store.metadata.VersionLog#stillReadable}. */

@@ -111,18 +111,18 @@ public final class RestoreCommand extends Subcommand {
 
   /** The command that handed over may have been killed before it printed its steps. */
   private int reportAgain(Store backup) throws IOException {
+    Optional<Salvage.Report> resend;
     try (Store restored = Store.open(Storage.at(location))) {
       if (!Restore.forgoesCatchUp(restored)) {
         return report(backup, "none", null);
       }
+      resend = salvage == null ? Optional.empty() : Salvage.finalReportIn(salvage, restored);
     }
-    Optional<Salvage.Report> resend =
-        salvage == null ? Optional.empty() : Salvage.reportIn(salvage);
     require(
         resend.isPresent(),
         """
         %s has taken over without catching up. If that was by a salvage, take the steps in its %s, \
-        which --salvage DIR prints again. If DIR is gone, salvage to another place without --take-over, \
+        which --salvage prints again if it names that very folder. If that is gone, salvage to another place without --take-over, \
         and then restore that with --no-catch-up."""
             .formatted(location, Salvage.REPORT));
     return report(backup, "salvage", resend.get());

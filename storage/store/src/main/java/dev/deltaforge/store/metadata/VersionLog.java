@@ -302,6 +302,11 @@ public final class VersionLog {
         .map(Optional::get);
   }
 
+  /** Returns how many versions have been published, and reads none. */
+  public long count() {
+    return log.head();
+  }
+
   private static Inline inlineIn(EntryFile entry) {
     return new Inline(versionIn(entry), StateCodec.decode(entry.body()));
   }
