@@ -4,6 +4,10 @@ Suspicions that were followed up and changed nothing, each with its reason. [The
 
 ## Tried, and left as they are
 
+- A producer that is four times as fast as the maps, with poison in each batch, delayed the next version by 73 to 184 s, against 16 to 19 s. That is the price of [letting uploads through](bugs/one-poison-record-holds-all-uploads-for-a-sound-batchs-maps.md) for two steps. The third holds them, and the run ends (`QuarantineTest.aRunThatIsOvertakenAgainAndAgainHoldsUploadsUntilItsEnd`).
+- By reading only: an approval covers 4,000 rows of an `isEmpty` table that still changes. Approvals add up, and a larger one would grow the log's entry. Nothing unapproved is published.
+- By reading only: if the live job and a build share a map with `concurrency(1)`, a tick waits for a task of the build. To let both call would break the job's own limit. With 2, each has one call.
+- By reading only: `cancel` first asks for a route that a server of 0.4.0 lacks. Clients are upgraded with the servers, and without that route a late copy would stop a later run.
 - By reading only: a local disk's clock that goes back by less than the time since the last version, or is put right in steps, dates versions and pins too early. The store then has the same bytes and times as one whose machine worked at that earlier time and was then off,
   where they must expire. A reader gets `EXPIRED`, and no wrong row. Only the machine's boot id and uptime in each entry could tell the two apart.
 - To start the launcher's cluster on a restored store is the takeover, so it fences the old one. A rehearsal stops before that step.
@@ -22,6 +26,8 @@ Suspicions that were followed up and changed nothing, each with its reason. [The
 
 ## Tried, and held
 
+- If the live job can never load again, the newest job publishes through an ordinary run. By reading, its checks still apply. One that was deployed with `--hold` publishes nothing (`ReleasedStoresTest.aHeldJobDoesNotReplaceARefusedOneUnasked`).
+- A constructor that loops only when it is read back escapes the record's budget, but not the limit on a stuck call. With a budget of 1 s the run failed after 30 s, named the key, and replaced its worker. Like any stuck call, it is quarantined only by hand.
 - By reading only: a probe of a scratch disk needs no deadline. One that hangs withholds its worker's heartbeat or report, as one that fails does, and `DiskWatchdog` ends each process that runs tasks.
 - 150 uploads of 11 MB at once in an ingest process of 512 MB, and four kinds of crowd at once on a server of 128 MB ([pushing the limits](pushing-the-limits.md)).
 - By reading only: clean-up kept old versions for six minutes after a loss of power. A backup, a `verify` or a build holds a lease of ten minutes, which outlives its process. That delays no version.

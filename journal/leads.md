@@ -7,13 +7,7 @@ Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issue
 
 Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
-- Seen: since the first holds on uploads end after 5 s, a producer four times as fast as the maps, with poison in each batch, delayed the next version by 73 to 184 s, against 16 to 19 s. No test has a run place the renewed hold.
-- Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap. A worker held under runs and uploads together, but a server that also has long pages and Kafka sources has not been tried.
-- Read: the record budget does not stop a constructor that loops only when it is read back.
-- Read: if the live job and a build share a map with `concurrency(1)`, ticks wait for the build's whole task.
-- Read: a task that runs alone after a caught lack of memory waits only 10 s for the job's stray threads.
-- Read: this release's `cancel` first asks for a route that a server of 0.4.0 lacks.
 
 ## Limits of the newer parts
 

@@ -13,8 +13,9 @@
 | Release each key that has a line of noise | A repeat of the last line ends no quarantine |
 | Let a line carry the hash of the noise that it stands for | A new kind of line, which any producer could send |
 
-**What stays.** For lines that come after the salvage, and for published batches that it repeats, the last line sent is the salvage's.
+**What stays.** For lines that come after the salvage, and for published batches that it repeats, the last line sent is the salvage's. So a repeat of the noise ends a quarantine, as a trial of this fix showed for 12 of 120 random keys.
+That is open, and a fix is left to try: the salvage could leave those keys' hashes in the restored store, as it does the checks' sizes, for the run that takes the records to adopt. It was not tried, since it changes every run's rules for keys.
 
-**Test.** `NoisyPagesIT.aSalvageEndsOrKeepsEachQuarantineAsTheOldStoreDid`.
+**Test.** `NoisyPagesIT.aSalvageEndsOrKeepsEachQuarantineAsTheOldStoreDid`. `aSalvagedQuarantineOutlastsARepeatOfItsNoise` is expected to fail.
 
 **Cost.** Two passes over the pending keys for each such batch.

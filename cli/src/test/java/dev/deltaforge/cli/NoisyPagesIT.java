@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The web index with its noise ignored, against a rerun that keeps every byte. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -186,8 +187,31 @@ class NoisyPagesIT {
 
   @Test
   void aSalvageEndsOrKeepsEachQuarantineAsTheOldStoreDid() throws Exception {
-    Path backup = folder.resolve("backup");
     Path restored = folder.resolve("restored");
+
+    salvageTwoQuarantines(restored, true);
+
+    assertThat(Cli.json("quarantined", restored).get("records"))
+        .map(it -> it.at("/key/url").asText() + " " + it.get("reason").asText())
+        .containsExactly("http://site0.com/ why");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the restored store takes the kept page for the last line",
+      withExceptions = AssertionError.class)
+  void aSalvagedQuarantineOutlastsARepeatOfItsNoise() throws Exception {
+    Path restored = folder.resolve("restored");
+
+    Cli.json("submit", restored, salvageTwoQuarantines(restored, false));
+    Cli.json("run", restored);
+
+    assertThat(Cli.json("quarantined", restored).get("records")).hasSize(1);
+  }
+
+  /** New noise ends the second quarantine. Returns the first one's last line, which was noise. */
+  private Path salvageTwoQuarantines(Path restored, boolean repeatsThatLine) throws Exception {
+    Path backup = folder.resolve("backup");
     Cli.json("backup", store, backup);
     String url = serve();
     Path second = fetch(folder, 0, 1, "first");
@@ -196,8 +220,10 @@ class NoisyPagesIT {
     assertThat(Cli.json("submit", url, fetch(folder, 1, 2, "first")).path("noise").asLong())
         .isOne();
     server.destroyForcibly().waitFor();
-    // Without a server it is stored whole, and so differs from the kept page.
-    Cli.json("submit", store, second);
+    if (repeatsThatLine) {
+      // Without a server it is stored whole, and so differs from the kept page.
+      Cli.json("submit", store, second);
+    }
     Files.delete(store.resolve("logs/batches/0/2"));
 
     JsonNode report =
@@ -213,10 +239,7 @@ class NoisyPagesIT {
     for (JsonNode step : report.at("/resend/steps")) {
       Cli.run(step.get("command").valueStream().map(JsonNode::asText).toArray()).succeeded();
     }
-
-    assertThat(Cli.json("quarantined", restored).get("records"))
-        .map(it -> it.at("/key/url").asText() + " " + it.get("reason").asText())
-        .containsExactly("http://site0.com/ why");
+    return second;
   }
 
   private String serve() throws IOException {

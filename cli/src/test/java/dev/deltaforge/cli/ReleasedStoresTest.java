@@ -159,6 +159,17 @@ class ReleasedStoresTest extends UpgradeChecks {
   }
 
   @Test
+  void aHeldJobDoesNotReplaceARefusedOneUnasked() throws IOException {
+    ReleasedStore released = ReleasedStore.unpack(1, "unsealed", folder);
+    JsonNode before = json("status", released.path()).get("version");
+    mend(released, "--hold").succeeded();
+
+    run("run", released.path()).failed(1, "--hold");
+
+    assertThat(json("status", released.path()).get("version")).isEqualTo(before);
+  }
+
+  @Test
   void theAnswersOfARefusedJobGoToItsFirstLabelOnTheOperatorsWord() throws IOException {
     ReleasedStore released = ReleasedStore.unpack(2, "unsealed", folder);
 

@@ -558,6 +558,29 @@ class QuarantineTest {
   }
 
   @Test
+  void aRunThatIsOvertakenAgainAndAgainHoldsUploadsUntilItsEnd() {
+    upsert(20, 21, BAD);
+    AtomicLong newest = new AtomicLong(20);
+    AtomicBoolean wasHeld = new AtomicBoolean();
+    onMap =
+        item -> {
+          // A producer that is faster than the maps, and waits out every brief hold.
+          if (store.storage().list("").stream().anyMatch(it -> it.startsWith("hold-15-"))) {
+            wasHeld.set(true);
+          } else if (item.id() == newest.get()) {
+            upsert(newest.incrementAndGet(), newest.get() + 1, BAD);
+          }
+          return item;
+        };
+
+    assertThat(runWithLimit(9).quarantinedRecords()).isEqualTo(newest.get() - 19);
+
+    assertThat(wasHeld).isTrue();
+    assertThatTheLogNamesWhatIsQuarantined();
+    assertThat(store.storage().list("")).noneMatch(name -> name.startsWith("hold-"));
+  }
+
+  @Test
   void aRunLiftsTheHoldOfOneThatDied() {
     upsert(20, 21, 1);
     store.holdOnUploads().place(Duration.ofDays(1));
