@@ -697,3 +697,19 @@ All had seed 1, and five cores, but for `pairs`, which had two. The first four r
 
 The last `local-noisy` has the seed whose backup never ended. It met flipped state and a full run that repaired it, and restored 12 backups. It published about 7 versions a second, where the failed run had 18.
 Two tries came before these. The first met [a bug of the harness](bugs/a-campaign-waited-for-a-server-whose-worker-it-had-killed.md), and the second was ended before its first fault, as it shared a folder with the first.
+
+## Eleven campaigns before release 0.5
+
+All had seed 1 and four minutes. They ran two at a time on eight cores, beside builds, and on the code of that hour, before the release's last fixes.
+
+| campaign | faults | versions | longest wait for one, s | result |
+| --- | --- | --- | --- | --- |
+| `admin`; `blobs` | 27; 16 | 182; 265 | 38; 26 | every promise held |
+| `alone`; `threes` | 12; 24 | 253; 258 | 18; 26 | every promise held |
+| `grid`; `stock-spark` | 21; 16 | 110; 195 | 15; 28 | every promise held |
+| `loops` | 6 | 188 | 67 | every promise held |
+| `local-admin`; `local-blobs-admin`; `local-repairs` | 21; 18; 18 | 2,196; 1,529; 1,343 | 2; 4; 51 | every promise held |
+| `passing` | 16 | 205 | 25 | nothing broke, but [`CONTAINED` had no check](bugs/a-campaign-never-saw-its-poison-page-in-quarantine.md) |
+| `passing`, with the harness mended | 16 | 189 | 22 | every promise held |
+
+`repairs` [broke `SERVED`](bugs/records-that-end-ingest-processes-make-cluster-up-give-up.md), and passed after the fix, with 8 faults and a longest wait of 67 s.
