@@ -18,7 +18,10 @@ import java.util.Optional;
  * @param now the version in whose fields the two are compared
  */
 public record FieldMixer(InputSchema schema, int now) {
-  /** Returns the stored body that results in this version, unless the records do not fit it. */
+  /**
+   * Returns the stored body that results in this version, unless the records do not fit it. Read in
+   * the fields of {@code now}, it equals {@code body}.
+   */
   public Optional<RowWriter> mix(byte[] body, byte[] otherBody, int version) {
     InputSchema then = schema.asOf(version);
     Shape.Struct wanted = schema.bodyOf(then.current());
@@ -44,7 +47,13 @@ public record FieldMixer(InputSchema schema, int now) {
     new BodyEncoder(then).encode(mixed, 0);
     byte[] keyScales = own.get(own.size() - 1);
     mixed.writeBytes(keyScales, 0, keyScales.length);
-    return Optional.of(mixed);
+    // The version may lack a field, at any depth, in which the record has a value.
+    return readsAs(mixed.toArray(), own) ? Optional.of(mixed) : Optional.empty();
+  }
+
+  private boolean readsAs(byte[] body, List<byte[]> fieldsNow) {
+    return new BodyDecoder(schema, schema.asOf(now).current()).canRead(body)
+        && Arrays.deepEquals(fieldsOf(body, now).toArray(), fieldsNow.toArray());
   }
 
   /** Returns a stored body's fields in a version, and last whatever follows them. */

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.scan.Split;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Submission;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Only the fields of the live job say whether two records are equal, and whether a line is sound.
@@ -31,6 +33,8 @@ class LiveFieldsTest {
   private static final String NUMBERED =
       "record Row(BigDecimal id, String v, Optional<Long> lang) {}";
   private static final String LINE = "{'id':1.50,'v':'a','lang':'en','at':20}";
+  private static final String SEEN = " record Seen(BigDecimal id) {}";
+  private static final String READS_KEY = ".readAs(Seen.class, it -> new Seen(it.id()))";
 
   @TempDir Path folder;
   private ChangingStore site;
@@ -219,6 +223,81 @@ class LiveFieldsTest {
 
     site.submit(line.formatted(20_000_001));
     assertThat(published()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'in':{},'fix':'x'", "'in':{'fix':'x'}", "'in':{}"})
+  void aValueInANewFieldEndsAQuarantineAfterNoise(String rest) {
+    String row =
+        "record In(Optional<String> %s) {}"
+            + " record Row(BigDecimal id, String v, int n, In in, Optional<String> %<s) {}";
+    String line = "{'id':1.5,'v':'" + "a".repeat(300) + "','n':%d,%s}";
+    sendNoise(row.formatted("old"), "", line.formatted(1, "'in':{}"), line.formatted(2, "'in':{}"));
+    quarantine();
+    goLiveWithFunction(row.formatted("fix"), "");
+
+    site.submit(line.formatted(2, rest));
+
+    assertThat(published()).hasSize(rest.contains("fix") ? 1 : 0);
+  }
+
+  @Test
+  void soDoesOneInANestedFieldThatOnlyTheNoiseLacked() {
+    String row = "record In(Optional<String> %s) {} record Row(BigDecimal id, String v, In in) {}";
+    String line = "{'id':1.5,'v':'" + "a".repeat(300) + "%d','in':{%s}}";
+    sendNoise(row.formatted("old"), "", line.formatted(1, ""), line.formatted(2, ""));
+    goLiveWithFunction(row.formatted("fix"), "");
+    site.submit("{'id':1.5,'deleted':true}");
+    published();
+    site.submit(line.formatted(3, "'fix':'x'"));
+    published();
+    assertThat(site.submit(line.formatted(4, "")).noise()).isOne();
+    quarantine();
+
+    site.submit(line.formatted(4, "'fix':'x'"));
+
+    assertThat(published()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the noise left no field hashes", withExceptions = AssertionError.class)
+  void aQuarantineAfterNoiseOutlastsTheReplacementOfTheOnlyField() {
+    String line = "{'id':1.5,'v':'" + "a".repeat(300) + "%d'}";
+    sendNoise(PLAIN, "", line.formatted(1), line.formatted(2));
+    quarantine();
+    goLiveWithFunction("record Row(BigDecimal id, Optional<String> w) {}", "");
+
+    site.submit(line.formatted(2));
+
+    assertThat(published()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "noise is compared by its whole fingerprint",
+      withExceptions = BatchRefusedException.class)
+  void aSnapshotMayRepeatNoiseAtALesserValueAfterADrop() {
+    String order = ".orderedBy(\"at\")";
+    String line = "{'id':1.5,'v':'" + "a".repeat(300) + "%d','lang':'en','at':%d}";
+    sendNoise(WIDER, order, line.formatted(1, 10), line.formatted(2, 20));
+    goLiveWithFunction(PLAIN, order);
+
+    site.submit(Submission.fresh().withKind(Submission.Kind.SNAPSHOT), line.formatted(2, 15));
+
+    assertThat(published()).hasSize(1);
+  }
+
+  private void sendNoise(String row, String order, String first, String noise) {
+    site.ingest.trustFunctions();
+    site.deployUnchecked(row + SEEN, order + READS_KEY);
+    site.submit(first);
+    published();
+    assertThat(site.submit(noise).noise()).isOne();
+  }
+
+  private void goLiveWithFunction(String row, String order) {
+    site.rereading().deployUnchecked(row + SEEN, order + READS_KEY);
+    site.build(() -> {});
   }
 
   /** Returns the line that was noise. */
