@@ -6,7 +6,7 @@
 
 **Cause.** Only the line's fingerprint was kept. That covers the dropped value, which no later line has.
 
-**Fix.** A line of noise leaves a keyed hash of each field, at any depth (`FieldHashes`), and the fields that are left are compared. A record with one field besides its key needs none.
+**Fix.** A line of noise leaves a keyed hash of each field, at any depth (`FieldHashes`), and the fields that are left are compared. A record with one field besides its key first left none, [wrongly](replacing-the-only-field-ends-a-quarantine-after-noise.md).
 Noise that 0.4.0 accepted has no such hashes, so there the first fix still decides: two such stores differ only in a salted hash of a value that neither has.
 
 **Test.** `LiveFieldsTest.aQuarantineOutlastsADroppedFieldThatWasNoise`, and `soDoesItIfThatFieldWasInAList`.

@@ -51,9 +51,9 @@ public final class FieldHashes {
             .toArray();
   }
 
-  /** Returns the hashes of a stored body, or none if its fingerprint says as much. */
+  /** Returns the hashes of a stored body, or none if the record has only its key. */
   public long[] of(byte[] row, int start, int end) {
-    return paths.size() <= 2 ? new long[0] : all(row, start, end);
+    return paths.size() == 1 ? new long[0] : all(row, start, end);
   }
 
   /** Returns whether a stored body has, in these fields, what {@link #of} found in any version. */

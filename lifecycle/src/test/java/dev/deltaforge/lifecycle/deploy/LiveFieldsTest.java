@@ -260,7 +260,6 @@ class LiveFieldsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the noise left no field hashes", withExceptions = AssertionError.class)
   void aQuarantineAfterNoiseOutlastsTheReplacementOfTheOnlyField() {
     String line = "{'id':1.5,'v':'" + "a".repeat(300) + "%d'}";
     sendNoise(PLAIN, "", line.formatted(1), line.formatted(2));
