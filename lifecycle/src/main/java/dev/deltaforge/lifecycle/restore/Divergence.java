@@ -22,12 +22,13 @@ public final class Divergence {
    */
   public static void findLacking(Store old, Store restored, Consumer<String> lacking) {
     try {
-      lacking(old, restored).forEach(it -> lacking.accept("batch '" + it.id() + "'"));
+      List<Receipt> batches = lacking(old, restored);
+      batches.forEach(it -> lacking.accept("batch '" + it.id() + "'"));
       // A log that has lost its end stops short of the newest version.
       long published = Damage.unlessDamaged(() -> old.head().inputVersion()).orElse(0L);
       if (published > Math.max(old.accepted(), restored.accepted())) {
         lacking.accept("the batches after input version " + old.accepted());
-      } else if (old.history().hasLostVersionAfter(restored)) {
+      } else if (batches.isEmpty() && old.history().hasLostVersionAfter(restored)) {
         lacking.accept("whatever its damaged newest version had");
       }
     } finally {
