@@ -35,4 +35,5 @@ Other folders above a submitted path still count: without them `submit out/delet
 ## Checks
 
 Of 122 variants of two samples, as spreadsheets and people save them, none was misread. Spaces around a text are kept, as RFC 4180 says.
+Through a folder source, with each file there twice under one time, 121 variants of CSV and JSON Lines and 12 of a web archive showed nothing new. A row of totals that fits the header is a record, and an archive whose line ends were rewritten is refused.
 The eight files of Apache's `parquet-testing` with LZ4, plain FLOAT16 or an unknown logical type give pyarrow's rows. A file that uses the new ALP encoding in any column is still refused.
