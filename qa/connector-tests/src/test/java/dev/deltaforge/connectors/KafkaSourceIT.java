@@ -750,7 +750,7 @@ class KafkaSourceIT {
       if (!way.equals("skipped")) {
         library.store.rollBack("undo again", undone, true);
         published();
-        catchThrowable(() -> synced(Resume.REPLAY));
+        var unused = catchThrowable(() -> synced(Resume.REPLAY));
       }
     }
     stops("[text]");
