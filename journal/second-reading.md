@@ -45,6 +45,14 @@ A test that is changed to fit the product needs a reader who did not change it. 
 | `CaughtLackOfMemoryTest`, `LiveFieldsTest`, `expected-failures` | Expected failures became plain tests |
 | All other tests changed since `8cca03a01` | They gained cases, or follow a signature |
 
+## A third reading
+
+Another independent reader went through the second reader's own edits, and the tests that changed after `c68f47161`. All were as strict, but for three:
+
+- `ParallelismTest` had not regained the full run beside a worker that is away. It has now.
+- `RepairCommandTest` had lost the fetch of version entries that were given up. It is back.
+- `KafkaSourceIT` asserts that a replay after an undone tombstone stops, but not what one with `--confirm missing` does. That remains so.
+
 ## Still weaker than it looks
 
 - The campaigns' crashes and stalls at system calls strike a local server, but not its running worker, which writes the runs' files.

@@ -173,6 +173,17 @@ class RepairCommandTest {
   }
 
   @Test
+  void aBackupBringsBackTheVersionsEntriesThatWereGivenUp() throws IOException {
+    publish(50, 51);
+
+    giveUp("logs/versions/0/0");
+    giveUp("logs/versions/0/1");
+
+    assertThat(store.resolve("logs/versions/0/1")).isEmptyFile();
+    assertThat(json("repair", store, "--from", backup).get("fetched")).hasSize(2);
+  }
+
+  @Test
   void theLastEntryOfARegisterIsNeverGivenUp() throws IOException {
     Path last =
         Folders.files(store.resolve("logs/deployment/0")).stream()

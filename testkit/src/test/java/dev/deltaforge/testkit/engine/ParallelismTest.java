@@ -108,6 +108,16 @@ class ParallelismTest {
   }
 
   @Test
+  void norHasAFullRun() {
+    preferredWorkers = ALL;
+    allWorkers = ALL - 1;
+
+    driver.run(Mode.FULL);
+
+    assertThat(shardCounts).containsExactly(ALL - 1);
+  }
+
+  @Test
   void blobFilesAreCompactedOnThePreferredWorkers() {
     driver.submit("pages", Pages.range(0, PAGES, ParallelismTest::withLargeBody));
     driver.run(Mode.INCREMENTAL);
