@@ -204,6 +204,7 @@
 - [A second reading of changed tests](second-reading.md)
 - [Where the time goes on 500 machines, after the work on speed](where-the-time-goes-3.md)
 - [Closed leads](closed-leads.md)
+- [The caveats of 0.4.0's defaults](caveats.md)
 
 ## A job's code
 

@@ -25,6 +25,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A WARC that was cut in a header, and then appended to, was accepted](a-warc-that-is-cut-in-a-header-is-accepted.md)
 - [A ZooKeeper secret that was set later closed nothing](zookeeper-secret-that-is-set-later-closes-nothing.md)
 - [A `FILTER` in `HAVING` read an alias](a-filter-in-having-read-an-alias.md)
+- [A `GROUP BY` that repeats a subquery was refused](a-group-by-that-repeats-a-subquery-was-refused.md)
 - [A `StringSource` of Spring could not be compiled](a-string-source-of-spring-cannot-be-compiled.md)
 - [A `Transformer` gave back another resolver than the job's](a-transformer-gives-back-another-resolver.md)
 - [A `WARC-Date` without a zone let an old page win](a-warc-date-without-a-zone-lets-an-old-page-win.md)
@@ -72,6 +73,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A busy server never quarantined a record that exhausted the heap](a-busy-server-never-quarantines-a-record-that-exhausts-the-heap.md)
 - [A cache below a listed folder hid a new file](a-cache-below-a-listed-folder-hides-a-new-file.md)
 - [A calling task whose run had lost its folder paid ten times](a-calling-task-without-its-folder-pays-ten-times.md)
+- [A campaign never saw its poison page in quarantine](a-campaign-never-saw-its-poison-page-in-quarantine.md)
 - [A campaign waited for a server whose worker it had killed](a-campaign-waited-for-a-server-whose-worker-it-had-killed.md)
 - [A cancellation spoils a costly map](cancel-spoils-a-costly-map-and-wrong-answers-are-saved.md)
 - [A cancelled `--reread` had sound revisits refused](a-cancelled-reread-has-sound-revisits-refused.md)
@@ -170,6 +172,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A cutover failed on batches that a rival had cleaned up](a-cutover-fails-on-batches-that-a-rival-has-cleaned-up.md)
 - [A cutover published a Debezium input's unfilled field](a-cutover-published-a-debezium-inputs-unfilled-field.md)
 - [A cutover without a server took the pending batches along](a-cutover-without-a-server-takes-batches-along.md)
+- [A damaged newest version hid all records from a salvage](a-damaged-newest-version-hides-all-records-from-a-salvage.md)
 - [A damaged store left its late batches behind](a-damaged-store-leaves-its-late-batches-behind.md)
 - [A data-only restore left a PostgreSQL table stale](a-data-only-restore-leaves-a-postgres-table-stale.md)
 - [A data-only restore was still missed (partly open)](a-data-only-restore-was-still-missed.md)
@@ -588,10 +591,12 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A running server filled a lost entry's slot again, despite its witness](a-running-server-refills-a-lost-entry-despite-its-witness.md)
 - [A salvage after one small lost file wrote no record](a-salvage-after-one-small-lost-file-writes-no-record.md)
 - [A salvage asked for a rollback that could not be made](a-salvage-asks-for-a-rollback-that-cannot-be-made.md)
+- [A salvage asked for an archive that was then refused](a-salvage-asks-for-an-archive-that-is-then-refused.md)
 - [A salvage brought back deleted records](a-salvage-brings-back-deleted-records.md)
 - [A salvage dropped a release or a quarantine by fingerprint](a-salvage-drops-a-release-by-fingerprint.md)
 - [A salvage dropped quarantined records and remembered deletes](a-salvage-drops-quarantined-records-and-remembered-deletes.md)
 - [A salvage dropped the answers that were saved since the backup](a-salvage-drops-the-saved-answers.md)
+- [A salvage kept a quarantine that noise had ended](a-salvage-keeps-a-quarantine-that-noise-had-ended.md)
 - [A salvage listed a batch of changes as a snapshot](a-salvage-lists-a-batch-of-changes-as-a-snapshot.md)
 - [A salvage published a batch that a check held](a-salvage-publishes-a-batch-that-a-check-holds.md)
 - [A salvage quarantined the correction of a record](a-salvage-quarantines-the-correction-of-a-record.md)
@@ -665,6 +670,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A source takes one second's files by name](a-source-takes-one-seconds-files-by-name.md)
 - [A source that lost its position goes on and skips messages](a-source-that-lost-its-position-goes-on-and-skips-messages.md)
 - [A source's warnings showed URLs to any reader](a-sources-warnings-show-urls-to-any-reader.md)
+- [A split-off leader kept the lead while it started Spark](a-split-off-leader-keeps-the-lead-while-it-starts-spark.md)
 - [A stage for hot keys turned a run into a full one](a-stage-for-hot-keys-turns-a-run-into-a-full-one.md)
 - [A staged export discarded quarantined records](a-staged-export-discards-quarantined-records.md)
 - [A staged file passed by the new job's check](staged-file-passes-by-the-new-check.md)
@@ -731,9 +737,11 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A walk whose files were read by another path mixed rows](a-walk-whose-files-are-read-by-another-path-mixes-rows.md)
 - [A widened PostgreSQL column lost its indexes and grants](a-widened-postgres-column-loses-its-indexes-and-grants.md)
 - [A widened PostgreSQL column was null in older snapshots](a-widened-postgres-column-is-null-in-older-snapshots.md)
+- [A wider number ended a quarantine after noise](a-wider-number-ends-a-quarantine-after-noise.md)
 - [A wildcard made any batch a duplicate](a-wildcard-makes-any-batch-a-duplicate.md)
 - [A woken server replaced a newer export](a-woken-server-replaces-a-newer-export.md)
 - [A worker crashed while the guard was installed](a-worker-crashes-while-the-guard-is-installed.md)
+- [A worker stalls if its collector gets no thread (open)](a-worker-stalls-if-its-collector-gets-no-thread.md)
 - [A worker that was paused for long never rejoined](a-worker-that-was-paused-for-long-never-rejoins.md)
 - [A worker that was slow to load a model ended again and again](a-worker-that-is-slow-to-load-a-model-ends-again-and-again.md)
 - [A worker whose scratch disk had failed stayed healthy](a-worker-whose-scratch-disk-has-failed-stays-healthy.md)
@@ -745,6 +753,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A zone, or a plug-in's setting, mixed rows](a-zone-or-a-plug-ins-setting-mixes-rows.md)
 - [Abandoned connections held up a server without tokens](abandoned-connections-hold-up-a-server-without-tokens.md)
 - [Adding a sink again ends its pause in a copy](adding-a-sink-again-ends-its-pause-in-a-copy.md)
+- [After a drop, an older snapshot that repeats noise is refused (open)](a-snapshot-that-repeats-noise-is-refused-after-a-drop.md)
 - [After a fast clock a backup reuses its original's version numbers](after-a-fast-clock-a-backup-reuses-its-originals-version-numbers.md)
 - [After a job had started a program, edits were not seen](after-a-job-starts-a-program-edits-are-not-seen.md)
 - [After a restore that skipped a deployment, a repeat hid that a field was dropped](a-restore-that-skips-a-deployment-drops-a-field.md)
@@ -758,6 +767,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [After an upgrade, a new job that failed stopped every run](a-failing-job-after-an-upgrade-stops-every-run.md)
 - [After an upgrade, batches passed by the live job while another was built](after-an-upgrade-batches-pass-by-the-live-job.md)
 - [After an upgrade, batches were held to a job that had been retired before it](an-upgrade-undoes-a-cutover-for-batches.md)
+- [After noise, a correction in a new field stayed quarantined](a-correction-in-a-new-field-stays-quarantined-after-noise.md)
 - [An ALTER TABLE left old values in Debezium's input](an-alter-table-leaves-old-values-in-a-debezium-input.md)
 - [An Iceberg column that was dropped and added again stayed null](an-iceberg-column-that-is-added-again-stays-null.md)
 - [An Iceberg sink on HDFS never worked from a local store](an-iceberg-sink-on-hdfs-never-works-from-a-local-store.md)
@@ -827,6 +837,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An old snapshot got no answer from a busy server](an-old-snapshot-gets-no-answer-from-a-busy-server.md)
 - [An old snapshot lowered order values without `--confirm`](an-old-snapshot-lowers-order-values-without-confirm.md)
 - [An older Iceberg tag matched no filter after a widening](an-older-iceberg-tag-matches-no-filter-after-a-widening.md)
+- [An older store with a lost entry could not be taken over](an-older-store-with-a-lost-entry-cannot-be-taken-over.md)
 - [An open ZooKeeper passed by the tokens](an-open-zookeeper-passes-by-tokens-and-export-root.md)
 - [An open file on HDFS was accepted without most of its lines](open-hdfs-file-is-accepted-without-its-lines.md)
 - [An open inbox file was accepted cut short through a server](open-inbox-file-is-accepted-through-a-server.md)
@@ -960,6 +971,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Of two exports that overlapped, one published part of a table](export-is-confirmed-without-its-files.md)
 - [Older Iceberg tags matched no filter after a new field](an-older-iceberg-tag-matches-no-filter-after-a-new-field.md)
 - [Older records of one source undid another's](older-records-of-one-source-undid-anothers.md)
+- [On HDFS a lost last entry could not be salvaged](on-hdfs-a-lost-last-entry-cannot-be-salvaged.md)
 - [On Java 24, a value inside a JDK object mixes rows](on-java-24-a-value-inside-a-jdk-object-mixes-rows.md)
 - [One batch of too many files filled the heap](one-batch-of-too-many-files-fills-the-heap.md)
 - [One damaged file could take many full runs to mend](one-damaged-file-takes-many-full-runs-to-mend.md)
@@ -1031,6 +1043,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Records that end ingest processes made `cluster up` give up](records-that-end-ingest-processes-make-cluster-up-give-up.md)
 - [Refusals filled the heap](refusals-filled-the-heap.md)
 - [Regular keys in a map made a table unreadable](map-keys-make-a-table-unreadable.md)
+- [Replacing a record's only field ends a quarantine after noise](replacing-the-only-field-ends-a-quarantine-after-noise.md)
 - [Replacing workers by the runbook lost the store](replacing-workers-by-the-runbook-loses-the-store.md)
 - [Requests and file names were taken for something else](requests-and-names-are-taken-for-something-else.md)
 - [Resending did not repair damage that `get` had found](resending-does-not-repair-damage-that-get-found.md)
