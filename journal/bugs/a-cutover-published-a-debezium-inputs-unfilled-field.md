@@ -19,7 +19,9 @@ All evidence is in the logs, so a kill, a paused source or the lack of a server 
 
 A trial of that fix found two ways round it, since the source still trusted its mark of the fields' names, and then moved the position on. A field that a cancelled preview had filled as a `double` counted for a decimal of that name. And `--skip` after a rollback to before the reload kept the reload's position. So the source now asks the position too, and a skip takes the version from the rollback's target.
 
-**Test.** In `KafkaSourceIT`, `noCutoverPublishesAFieldThatATablesEarlierEventsDidNotFill`, `aReloadThatNoLongerCountsFillsNoField`, `aJobThatIsLiveAtOnceWaitsForTheReloadToo` and `aRemovedSourcesFieldsStayEmptyAfterOneApproval`. A script in `qa/defects/sources` kills a server during the hold.
+Another trial deployed the field before a source of 0.4.0 had read under this release. Its position named no version, so nothing was held. The schemas now keep the version that each input had when this release first changed it, and that stands in, for the hold and for the source's stop. Version 0 would stop every store that ever gained a field, and the live job's fields move with a cutover. Such a position does not say what its topic has, so it holds unless the source has `format=records`.
 
-**Cost.** A Debezium source makes one empty batch for each change of its input's schema, and one after the upgrade. A job with a new field goes live only after a run has published the reload, or that batch if `absent` names the field. A removed source costs one approval. Other runs read nothing more.
+**Test.** `KafkaSourceIT.aFieldThatCameBeforeAnUpgradedSourcesFirstReadWaitsForTheReload` shows that, and `noRestoreOrSalvagePublishesAnUnfilledField` found no way round the hold. The first fix has `noCutoverPublishesAFieldThatATablesEarlierEventsDidNotFill`, `aReloadThatNoLongerCountsFillsNoField`, `aJobThatIsLiveAtOnceWaitsForTheReloadToo` and `aRemovedSourcesFieldsStayEmptyAfterOneApproval`. A script in `qa/defects/sources` kills a server during the hold.
+
+**Cost.** A Debezium source makes one empty batch for each change of its input's schema, and one after the upgrade. A job with a new field goes live only after a run has published the reload, or that batch if `absent` names the field. A removed source costs one approval, also one of plain records that 0.4.0 began. Other runs read nothing more.
 A rollback to before the reload brings back the records as they were, without the field.

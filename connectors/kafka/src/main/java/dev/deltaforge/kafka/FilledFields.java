@@ -84,10 +84,16 @@ final class FilledFields {
       Shape.Struct kept,
       MessageFormat format,
       BatchMarks marks) {
-    if (!marks.has(FILLED)) {
+    Shape.Struct unmarked =
+        intake.inheritedSchemaAt(position).flatMap(intake::fieldsOf).orElse(null);
+    if (!marks.has(FILLED) && unmarked == null) {
       return List.of();
     }
-    Set<String> filled = new HashSet<>(List.of(marks.read(FILLED, String[].class)));
+    Set<String> filled =
+        new HashSet<>(
+            marks.has(FILLED)
+                ? List.of(marks.read(FILLED, String[].class))
+                : pathsIn(unmarked, "").toList());
     Optional.ofNullable(position.get(Intake.FILLED_SCHEMA))
         .flatMap(it -> intake.fieldsOf(Integer.parseInt(it)))
         .ifPresent(it -> filled.retainAll(pathsIn(it, "").collect(Collectors.toSet())));

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.input.Input;
@@ -9,6 +10,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.log.SavedJson;
 import java.io.Serializable;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -19,9 +21,17 @@ import java.util.function.UnaryOperator;
  *
  * @param changed the inputs that a deployment has changed or added. Any other has the one its job
  *     declares
+ * @param inherited see {@link #inheritedBy}. It has the inputs that have changed since
  */
-public record Schemas(Map<String, InputSchema> changed) implements Serializable {
-  public static final Schemas UNCHANGED = new Schemas(Map.of());
+public record Schemas(
+    Map<String, InputSchema> changed,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> inherited)
+    implements Serializable {
+  public static final Schemas UNCHANGED = new Schemas(Map.of(), Map.of());
+
+  public Schemas {
+    inherited = Objects.requireNonNullElse(inherited, Map.of());
+  }
 
   /** Returns the confirmed schemas. */
   public static Schemas in(Store store) {
@@ -69,6 +79,12 @@ public record Schemas(Map<String, InputSchema> changed) implements Serializable 
     return changed.containsKey(input) ? changed.get(input) : FormatParser.parse(format);
   }
 
+  /** Returns the schema version that an input had when the store got format 9, or else 0. */
+  public int inheritedBy(String input) {
+    return inherited.getOrDefault(
+        input, changed.containsKey(input) ? changed.get(input).number() : 0);
+  }
+
   /** Returns the layout of an input that was last deployed in this {@link InputFormat}. */
   public InputLayout layoutOf(String input, String format) {
     InputSchema schema = of(input, format);
@@ -100,9 +116,14 @@ public record Schemas(Map<String, InputSchema> changed) implements Serializable 
   }
 
   Schemas with(String input, InputSchema schema) {
+    if (schema.equals(changed.get(input))) {
+      return this;
+    }
     Map<String, InputSchema> all = new TreeMap<>(changed);
     all.put(input, schema);
-    return new Schemas(all);
+    Map<String, Integer> first = new TreeMap<>(inherited);
+    first.put(input, inheritedBy(input));
+    return new Schemas(all, first);
   }
 
   byte[] save() {

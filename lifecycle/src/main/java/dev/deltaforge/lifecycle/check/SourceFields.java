@@ -52,7 +52,7 @@ final class SourceFields {
   SourceFields(Store store, Version base, JobCode job, int batches) {
     this.store = store;
     this.base = base;
-    if (!isNew(job, base) || !anyIn(store)) {
+    if (!isNew(job, base) || !hasAnyTable()) {
       return;
     }
     WAIVED.readFrom(store.state(base.number())).ifPresent(it -> waived.putAll(it.schemas));
@@ -60,10 +60,17 @@ final class SourceFields {
     Schemas schemas = Schemas.in(store);
     for (var it : points) {
       SourcePoint point = it.getValue();
-      if (point.filledSchema().isPresent() && job.hasInput(point.of().input())) {
-        Input<?> input = job.input(Optional.of(point.of().input()));
+      if (!mayBeOfATable(it.getKey(), point)) {
+        continue;
+      }
+      Optional<String> name =
+          Optional.ofNullable(point.of())
+              .map(SourcePoint.Subject::input)
+              .or(() -> store.sources().of(it.getKey()).map(SourcePosition::input));
+      if (name.filter(job::hasInput).isPresent()) {
+        Input<?> input = job.input(name);
         InputSchema schema = schemas.of(input);
-        int filled = point.filledSchema().get();
+        int filled = point.filledSchema().orElse(schemas.inheritedBy(input.name()));
         if (!schema.hadAllFieldsOf(filled, input.shape())
             && !schema.hadAllFieldsOf(waived.getOrDefault(it.getKey(), filled), input.shape())) {
           lacking.put(it.getKey(), schema.number());
@@ -85,12 +92,7 @@ final class SourceFields {
     List<FailedCheck> findings = new ArrayList<>();
     lacking.forEach(
         (source, schema) -> {
-          boolean isRemoved =
-              !store
-                  .consumers()
-                  .registry()
-                  .connectors()
-                  .containsKey(Registry.keyOf(ConnectorSpec.Kind.SOURCE, source));
+          boolean isRemoved = specOf(source).isEmpty();
           // Any other finding is a new one after each approval, so that none covers it.
           String digest = isRemoved ? "schema " + schema : "try " + approvals.entries().size();
           String message =
@@ -116,9 +118,22 @@ final class SourceFields {
         : result.withState(WAIVED.savedIn(result.state(), new Waived(waived)));
   }
 
-  private static boolean anyIn(Store store) {
-    return store.sources().all().values().stream()
-        .anyMatch(it -> it.point().filledSchema().isPresent());
+  private boolean hasAnyTable() {
+    return store.sources().all().entrySet().stream()
+        .anyMatch(it -> mayBeOfATable(it.getKey(), it.getValue().point()));
+  }
+
+  /** An earlier release's position does not say what the topic has, and its options need not. */
+  private boolean mayBeOfATable(String source, SourcePoint point) {
+    return point.filledSchema().isPresent()
+        || (SourcePoint.precedesFilledSchema(point.position())
+            && specOf(source).filter(it -> "records".equals(it.options().get("format"))).isEmpty());
+  }
+
+  private Optional<ConnectorSpec> specOf(String source) {
+    String key = Registry.keyOf(ConnectorSpec.Kind.SOURCE, source);
+    return Optional.ofNullable(store.consumers().registry().connectors().get(key))
+        .map(Registry.Entry::spec);
   }
 
   /** Returns the points of the result, and those to which the batches after it will lead. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.task.Runner;
@@ -18,6 +19,7 @@ import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.RunReport;
+import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.protocol.SyncRequest.Consent;
 import dev.deltaforge.protocol.json.Json;
@@ -762,6 +764,93 @@ class KafkaSourceIT {
     assertThat(published()).isEqualTo("a=1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFieldThatCameBeforeAnUpgradedSourcesFirstReadWaitsForTheReload(boolean isRemoved)
+      throws Exception {
+    leaveATableOfAnEarlierRelease();
+    library.deployBooksOf(
+        "String id, java.util.Optional<Long> size, java.util.Optional<String> text");
+    if (isRemoved) {
+      library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
+    }
+    heldCutover();
+    add(Map.of("format", "debezium"));
+    stops("[text]");
+    heldCutover();
+
+    synced(Resume.RELOAD, OVERWRITE);
+    cutOver();
+    assertThat(published()).isEqualTo("a=1");
+  }
+
+  @Test
+  void aFieldThatCameBeforeTheUpgradeHoldsAndStopsNothing() throws Exception {
+    leaveATableOfAnEarlierRelease();
+    library.deployBooksOf("String id,\n java.util.Optional<Long> size");
+    assertThat(cutOver().mode()).isNotEqualTo(Mode.NONE);
+    send(0, "b", INSERT.formatted("{\"id\": \"b\", \"size\": 2}"));
+    assertThat(synced(Resume.NONE)).isEqualTo("a= b=");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void noRestoreOrSalvagePublishesAnUnfilledField(
+      boolean salvages, boolean hasReloaded, @TempDir Path other) throws Exception {
+    library.deployBooksOf("String id");
+    add(Map.of("format", "debezium"));
+    send(0, "a", INSERT.formatted(book("a", "1")));
+    synced(Resume.NONE);
+    library.deployBooksOf("String id, java.util.Optional<String> text");
+    heldCutover();
+    String before = library.store.head().job();
+    Path store = libraryFolder.resolve("store");
+    Path backup = other.resolve("backup");
+    Shell.run("../../deltaforge", "backup", store, backup);
+    if (hasReloaded) {
+      synced(Resume.RELOAD);
+    } else {
+      library.publish("gone", null);
+    }
+    Path pending =
+        Files.writeString(other.resolve("pending.jsonl"), "{\"id\": \"x\", \"deleted\": true}\n");
+    library.service.submit(
+        new Submission("pending", Optional.empty(), Submission.Kind.CHANGES),
+        List.of("" + pending));
+    library.close();
+
+    List<Object> restore = new ArrayList<>(List.of("../../deltaforge", "restore", backup));
+    restore.addAll(List.of(other.resolve("store"), "--catch-up-from", store, "--take-over"));
+    Path out = other.resolve("out");
+    if (salvages) {
+      try (var uploads = Files.walk(store.resolve("uploads"))) {
+        uploads.filter(Files::isRegularFile).forEach(it -> it.toFile().delete());
+      }
+      restore.addAll(List.of("--salvage", out));
+    }
+    Shell.run(restore.toArray());
+    if (salvages) {
+      for (var step :
+          Json.WIRE.mapper().readTree(out.resolve("resend.json").toFile()).get("steps")) {
+        List<String> words = new ArrayList<>(List.of("../../deltaforge"));
+        step.path("command").forEach(it -> words.add(it.asText()));
+        if (words.contains("submit") || (words.contains("run") && hasReloaded)) {
+          Shell.run(words.toArray());
+        } else if (words.contains("run")) {
+          assertThatThrownBy(() -> Shell.run(words.toArray())).hasMessageContaining("source 'in'");
+        }
+      }
+    }
+
+    library = new Library(other);
+    Throwable unused = catchThrowable(this::cutOver);
+    if (hasReloaded) {
+      assertThat(library.export().get("books").get(0).path("text").asText()).isEqualTo("1");
+    } else {
+      assertThat(library.store.head().job()).isEqualTo(before);
+    }
+  }
+
   @Test
   void aJobThatIsLiveAtOnceWaitsForTheReloadToo() throws Exception {
     library.deployBooksOf("String id");
@@ -1391,6 +1480,23 @@ class KafkaSourceIT {
   private void reloadAsksAboutKeys() {
     assertThatThrownBy(() -> synced(Resume.RELOAD, OVERWRITE))
         .hasMessageContainingAll(KEYS_STAY, "--confirm missing");
+  }
+
+  /** Its input has gained the field {@code size} under that release. */
+  private void leaveATableOfAnEarlierRelease() throws Exception {
+    library.deployBooksOf("String id");
+    library.publish("a", "1");
+    library.deployBooksOf("String id, java.util.Optional<Long> size");
+    cutOver();
+    add(Map.of("format", "debezium"));
+    send(0, "a", INSERT.formatted("{\"id\": \"a\", \"size\": 1, \"text\": \"1\"}"));
+    leavePositionAfterOneMessage(
+        Map.of("caught_up", "" + System.currentTimeMillis(), "retention_ms", "86400000"));
+    published();
+    library.store.updateSchemas(
+        saved ->
+            saved.map(
+                it -> Json.WIRE.write(Json.WIRE.read(it, ObjectNode.class).retain("changed"))));
   }
 
   /** Format 6 had no notes. */

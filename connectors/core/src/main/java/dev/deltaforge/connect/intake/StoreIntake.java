@@ -200,6 +200,13 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   @Override
+  public Optional<Integer> inheritedSchemaAt(Map<String, String> position) {
+    return SourcePoint.precedesFilledSchema(position)
+        ? Optional.of(Schemas.in(store).inheritedBy(input.name()))
+        : Optional.empty();
+  }
+
+  @Override
   public Optional<Shape.Struct> fieldsOf(int schemaVersion) {
     return Schemas.in(store).of(input).lastingFieldsOf(schemaVersion);
   }

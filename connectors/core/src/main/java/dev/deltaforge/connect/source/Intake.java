@@ -34,6 +34,9 @@ public interface Intake {
   /** Returns the version of the input's schema, for {@link #hasGainedFieldsSince}. */
   int schemaVersion();
 
+  /** Returns the schema version that stands for {@link #FILLED_SCHEMA} if a position is too old. */
+  Optional<Integer> inheritedSchemaAt(Map<String, String> position);
+
   /** Returns the fields that records of a version still have, unless that version is unknown. */
   Optional<Shape.Struct> fieldsOf(int schemaVersion);
 

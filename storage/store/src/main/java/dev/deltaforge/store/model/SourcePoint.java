@@ -111,6 +111,14 @@ public record SourcePoint(
     return Optional.ofNullable(position.get(FILLED_SCHEMA)).map(Integer::valueOf);
   }
 
+  /** Returns whether this is a topic's position from before {@link #FILLED_SCHEMA} was recorded. */
+  public static boolean precedesFilledSchema(Map<String, String> position) {
+    return position.containsKey("topic_id")
+        && !position.containsKey(FILLED_SCHEMA)
+        // Since then, a topic of plain records has this in its place.
+        && !position.containsKey("lacks_start");
+  }
+
   SourcePoint undoing(SourcePoint later) {
     long last = later.pausedAfter.stream().reduce(later.step, Math::max);
     return equals(UNKNOWN) || last <= step || pausedAfter.contains(last)
