@@ -102,3 +102,8 @@ SELECT city, customer IN (SELECT customer FROM customers), COUNT(*) FROM orders 
 SELECT qty + (SELECT COUNT(DISTINCT city) FROM shops), qty + (SELECT COUNT(city) FROM shops), COUNT(*) FROM orders GROUP BY qty + (SELECT COUNT(city) FROM shops), qty + (SELECT COUNT(DISTINCT city) FROM shops)
 SELECT qty + (SELECT COUNT(*) FROM shops), COUNT(*) FROM orders GROUP BY qty + (SELECT COUNT(*) FROM shops) ORDER BY qty + (SELECT COUNT(*) FROM shops) DESC LIMIT 2
 SELECT *, (SELECT MAX(age) FROM customers c WHERE c.city = s.city) FROM shops s ORDER BY (SELECT MAX(age) FROM customers c WHERE c.city = s.city), id LIMIT 3
+SELECT TIMESTAMP '2020-01-02 03:04:05', city, COUNT(*) FROM orders GROUP BY TIMESTAMP '2020-01-02 03:04:05', city
+SELECT COUNT(*) FROM orders WHERE qty < -1000 GROUP BY DATE '2020-01-02'
+SELECT DATE '2020-01-02', COUNT(*) FROM orders GROUP BY DATE '2020-01-02' ORDER BY DATE '2020-01-02'
+SELECT qty + (SELECT COUNT(*) FROM shops) AS a, qty + (SELECT COUNT(*) FROM shops) AS b, COUNT(*) FROM orders GROUP BY qty + (SELECT COUNT(*) FROM shops)
+SELECT (SELECT age FROM customers c WHERE c.customer = o.customer) AS a, COUNT(*), (SELECT age FROM customers c WHERE c.customer = o.customer) AS b FROM orders o GROUP BY 3

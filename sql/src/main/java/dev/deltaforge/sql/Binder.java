@@ -12,6 +12,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -19,6 +21,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.SqlWith;
@@ -151,8 +154,13 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
     select.setWhere(names.node(written.getWhere()));
     Names later = names.with(items, Clash.COLUMN_WINS);
     if (written.getGroup() != null) {
-      select.setGroupBy(
-          each(written.getGroup(), it -> key(it, later, names.from().columns, asWritten)));
+      SqlNodeList keys =
+          each(written.getGroup(), it -> key(it, later, names.from().columns, asWritten));
+      for (SqlNode key : List.copyOf(keys)) {
+        SqlNode value = selected(key, asWritten);
+        copiesOf(value, asWritten).filter(it -> !same(it, key)).forEach(keys::add);
+      }
+      select.setGroupBy(keys);
     }
     // PostgreSQL refuses a column that no group has, so there the alias is meant, as elsewhere.
     List<SqlNode> groups =
@@ -205,8 +213,8 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
             : new Column(value.name(), false, value.width(), node));
   }
 
-  private static SqlNode selected(SqlNode key, SqlNodeList items) {
-    int number = key instanceof SqlLiteral ordinal ? ordinal.intValue(true) : 0;
+  private static SqlNode selected(SqlNode key, List<SqlNode> items) {
+    int number = key instanceof SqlNumericLiteral ordinal ? ordinal.intValue(true) : 0;
     return 0 < number && number <= items.size() ? items.get(number - 1) : key;
   }
 
@@ -233,7 +241,8 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
     if (isDirection(key)) {
       SqlCall call = (SqlCall) key;
       return call.getOperator().createCall(at, key(call.operand(0), names, hiding, selected));
-    } else if (key instanceof SqlLiteral constant && !constant.toString().matches("\\d{1,9}")) {
+    } else if (key instanceof SqlLiteral
+        && !key.toString().matches("\\d{1,9}|(DATE|TIMESTAMP) .*")) {
       throw refusal(key, "A constant in GROUP BY or ORDER BY must be the number of a column");
     } else if (key instanceof SqlIdentifier name
         && name.isSimple()
@@ -246,13 +255,20 @@ record Binder(Map<String, List<Output>> tables, Set<String> taken) {
         return SqlLiteral.createExactNumeric(Integer.toString(index + 1), at);
       }
     }
-    // Each binding of a subquery has other aliases, so Calcite would take it for another value.
-    for (int i = 0; i < selected.size() && has(key, SqlSelect.class::isInstance); i++) {
-      if (same(key, selected.get(i)) && key.toString().equals(selected.get(i).toString())) {
-        return SqlLiteral.createExactNumeric(Integer.toString(i + 1), at);
-      }
-    }
-    return names.node(key);
+    return copiesOf(key, selected).findFirst().orElseGet(() -> names.node(key));
+  }
+
+  /**
+   * Returns the numbers of the columns that are written as a value is, if it has a subquery. Each
+   * binding of that has other aliases, so Calcite would take it for another value.
+   */
+  private static Stream<SqlNode> copiesOf(SqlNode value, List<SqlNode> selected) {
+    return IntStream.range(0, has(value, SqlSelect.class::isInstance) ? selected.size() : 0)
+        .filter(
+            i ->
+                same(value, selected.get(i)) && value.toString().equals(selected.get(i).toString()))
+        .mapToObj(
+            i -> SqlLiteral.createExactNumeric(Integer.toString(i + 1), value.getParserPosition()));
   }
 
   private From from(SqlNode written, Names outer) {
