@@ -4,6 +4,7 @@ Suspicions that were followed up and changed nothing, each with its reason. [The
 
 ## Tried, and left as they are
 
+- A cutover [does not wait](bugs/a-cutover-published-a-debezium-inputs-unfilled-field.md) for a chained or lake source, so a new field is empty until a version has that source's next batch. That batch fills all older rows (`SourceRewindTest.aChainedInputGetsANewFieldInAllItsRows`, `LakeSourceContract.aNewFieldOfTheInputIsFilledInForAllRows`). The guides say that a new field is empty until its records come again, and promise no wait.
 - A producer that is four times as fast as the maps, with poison in each batch, delayed the next version by 73 to 184 s, against 16 to 19 s. That is the price of [letting uploads through](bugs/one-poison-record-holds-all-uploads-for-a-sound-batchs-maps.md) for two steps. The third holds them, and the run ends (`QuarantineTest.aRunThatIsOvertakenAgainAndAgainHoldsUploadsUntilItsEnd`).
 - By reading only: an approval covers 4,000 rows of an `isEmpty` table that still changes. Approvals add up, and a larger one would grow the log's entry. Nothing unapproved is published.
 - By reading only: if the live job and a build share a map with `concurrency(1)`, a tick waits for a task of the build. To let both call would break the job's own limit. With 2, each has one call.

@@ -7,7 +7,6 @@ Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issue
 
 Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
-- Read: a cutover [does not wait](bugs/a-cutover-published-a-debezium-inputs-unfilled-field.md) for a chained or lake source, so a new field is empty until a version has that source's next batch.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap. A worker held under runs and uploads together, but a server that also has long pages and Kafka sources has not been tried.
 
 ## Limits of the newer parts
