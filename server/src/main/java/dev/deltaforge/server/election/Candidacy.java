@@ -46,11 +46,11 @@ final class Candidacy {
   /** A server that runs, and does not hear the leader, challenges it more often than this. */
   private static final Duration CHALLENGED_FOR = Duration.ofSeconds(10);
 
-  /** Longer than a reluctant challenger waits for an answer. */
-  private static final Duration TURN_OF_THE_UNHEARD = Duration.ofSeconds(20);
-
   private static final int WORK_PER_GRACE = 4;
   private static final Duration LONGEST_GRACE = Duration.ofSeconds(30);
+
+  /** Longer than a reluctant challenger waits for the answer of a leader in a long run. */
+  private static final Duration TURN_OF_THE_UNHEARD = LONGEST_GRACE.plusSeconds(20);
 
   private static final Duration SILENCE_TO_REMOVE = Duration.ofMinutes(1);
 
