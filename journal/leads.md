@@ -8,6 +8,9 @@ Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issue
 Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap. A worker held under runs and uploads together, but a server that also has long pages and Kafka sources has not been tried.
+- Read: the launcher probes once a second, so an ingest process that dies just after the leader has listed it still counts toward giving up.
+- Read: a takeover that is killed just before its hand-over, and repeated with another `--salvage` folder, leaves two folders whose steps count as final, with different ids.
+- Read: if a batch log's deleted last entry was a rollback, a salvage may leave a source unpaused.
 
 ## Limits of the newer parts
 
@@ -54,3 +57,5 @@ These three have a likely cause, but none can be replayed, as its seed or its ma
 - An upgrade on YARN or Kubernetes, or of a cluster on separate machines ([what was tried](released-stores.md)).
 - A rolling upgrade between builds with different code. [The one that ran](operating.md#the-trial) had the same build under another name.
 - A wrong clock and a loss of unsynced writes that are made to strike together. [Campaigns](fault-campaigns.md) have drawn both kinds, and the journal does not say whether they met.
+- A salvage beside live servers after `repair --give-up`, and one of a version log whose last entry has lost its blocks on HDFS.
+- A failover while a deployment waits for a Debezium source's reload, and Debezium for another database than PostgreSQL.

@@ -342,6 +342,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A leader that no executor reached gave way late](a-leader-that-no-executor-reaches-gives-way-late.md)
 - [A leader that no executor reached kept the lead for minutes](a-leader-that-no-executor-reaches-keeps-the-lead.md)
 - [A leader that sees another folder skips files and reorders them](a-leader-that-sees-another-folder-skips-files-and-reorders-them.md)
+- [A leader that was split off in a long run took the lead back](a-leader-split-off-in-a-long-run-takes-the-lead-back.md)
 - [A leader whose puts were lost stopped uploads at all servers](a-leader-whose-puts-are-lost-stops-uploads-at-all-servers.md)
 - [A leader with an older `--keep` expired what the store was told to keep](a-leader-with-an-older-keep-expires-what-the-store-was-told-to-keep.md)
 - [A leader's own call hid its closed port](a-leaders-own-call-hides-its-closed-port.md)

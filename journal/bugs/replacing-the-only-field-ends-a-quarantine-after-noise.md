@@ -15,3 +15,14 @@ A mark that names the line's schema version could be smaller, but would be a sec
 **Test.** `LiveFieldsTest.aQuarantineAfterNoiseOutlastsTheReplacementOfTheOnlyField`.
 
 **Cost.** Each noisy line of `webindex` is hashed once more, and its key takes 32 more bytes in the order set.
+
+`e01b6051d` and the fix took turns for three rounds on an idle machine, with `qa/benchmarks/run refreshes --seed 51877 --ignore-noise --loads cosmeticx2,cosmeticx4`. Their digests were equal.
+
+| pages | core-seconds of a recrawl, before | after | MB written, before and after | store, MB |
+| --- | --- | --- | --- | --- |
+| 6,000 of the profile `web`, warming up | 9.3, 9.4, 8.5 | 9.9, 11.0, 11.5 | 19.5; 19.9 | |
+| the same, warm | 8.2, 7.3, 6.9 | 7.4, 7.4, 7.6 | 17.2; 17.7 | 268; 270 |
+| 60,000 small ones, warming up | 6.6, 7.0, 6.9 | 6.0, 6.3, 6.9 | 19.0; 23.1 | |
+| the same, warm | 3.8, 3.9, 4.2 | 3.4, 3.6, 3.7 | 24.5; 29.4 | 222; 238 |
+
+So a warm recrawl's CPU stays within the rounds' spread, and the first two of web pages cost a fifth more. Small pages write a fifth more, and their store is 7% larger. Web pages write 3% more.
