@@ -430,6 +430,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A plain copy deleted its original's kept input](a-plain-copy-deletes-its-originals-input.md)
 - [A plain copy deleted the input of a renamed original](a-plain-copy-deletes-the-input-of-a-renamed-original.md)
 - [A plain copy from HDFS to a local disk used version numbers again](a-plain-copy-from-hdfs-uses-version-numbers-again.md)
+- [A plain repeat never got past a function that does not return](a-plain-repeat-never-got-past-an-endless-function.md)
 - [A plug-in below the working folder made runs elsewhere full](a-plugin-below-the-working-folder-makes-runs-elsewhere-full.md)
 - [A poison record beside one hung disk stopped all versions](a-poison-record-beside-a-hung-disk-stops-all-versions.md)
 - [A poison record failed the repair of a job that cannot be loaded](a-poison-record-fails-the-repair-of-a-dead-job.md)

@@ -11,6 +11,9 @@ import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.examples.webindex.WebIndex;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,6 +94,25 @@ class NoisyPagesIT {
     assertThat(noiseOf(url, fetch(folder, 0, 10, "first"), fetch(folder, 10, 20, "last")))
         .isEqualTo(20);
     assertTablesEqualTheRerun();
+  }
+
+  @Test
+  void aPlainRepeatBringsInAPageOnWhichTheFunctionDoesNotReturn() throws Exception {
+    String html =
+        "<base href='http://site0.com/%s'>%s"
+            .formatted("x/".repeat(150_000), "<a href=?></a>".repeat(20_000));
+    HttpRequest upload =
+        HttpRequest.newBuilder(URI.create(serve() + "/v1/inputs/crawl/batches/endless"))
+            .PUT(
+                HttpRequest.BodyPublishers.ofString(
+                    "{\"url\":\"http://site0.com/\",\"html\":\"%s\"}".formatted(html)))
+            .build();
+    HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    http.send(upload, HttpResponse.BodyHandlers.discarding());
+
+    assertThat(http.send(upload, HttpResponse.BodyHandlers.ofString()).body())
+        .contains("input_version");
   }
 
   @Test

@@ -69,4 +69,10 @@ public interface Acceptor {
 
   /** Says that no run need wait for an upload. This neither waits nor fails. */
   void end(UploadContext outlook);
+
+  /**
+   * As {@link #end}, for an upload that could not be read through no fault of its sender. The
+   * input's function may be the cause, so the batch's next try keeps its lines whole.
+   */
+  void fail(UploadContext outlook);
 }

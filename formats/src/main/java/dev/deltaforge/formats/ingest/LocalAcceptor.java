@@ -116,6 +116,13 @@ public final class LocalAcceptor implements Acceptor {
     Optional.ofNullable(underWay.get(outlook.upload())).ifPresent(it -> it.ended.complete(null));
   }
 
+  @Override
+  public void fail(UploadContext outlook) {
+    Optional.ofNullable(underWay.get(outlook.upload()))
+        .ifPresent(it -> ingest.guards().removals().noteRefusal(it.batchId));
+    end(outlook);
+  }
+
   /**
    * Throws unless this store has the upload's file. Returns false if the upload needs none. A copy
    * of a store has the same secret, so a reader may have written to another one.

@@ -136,6 +136,9 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads 
                     List.of(keys),
                     all -> work.apply(all.shares().get(0)));
           } catch (DeltaForgeException e) {
+            if (e.code() == ErrorCode.UNAVAILABLE) {
+              acceptor.fail(ticket.outlook());
+            }
             boolean isNoVerdict =
                 BatchAttempt.isRefusal(e)
                     && HeapLimits.areTheCauseOf(e)

@@ -306,6 +306,15 @@ class NoiseTest {
   }
 
   @Test
+  void aPlainRepeatGetsPastSuchACallToo() {
+    Submission batch = changes();
+    String lines = line("one", html("a", "deaf".repeat(5)));
+    assertThatThrownBy(() -> site.send(batch, lines)).hasMessageContaining("does not return");
+
+    assertThat(site.send(batch, lines).duplicate()).isFalse();
+  }
+
+  @Test
   void aLargePageIsKeptWhole() {
     assertThat(site.send(line("one", html("a", "x".repeat(3 << 20)))).noise()).isZero();
   }

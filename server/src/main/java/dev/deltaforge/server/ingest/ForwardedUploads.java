@@ -109,7 +109,13 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
           }
           return (byte[]) answer.join();
         } catch (CompletionException e) {
-          throw failureOf(e.getCause(), worker);
+          RuntimeException failure = failureOf(e.getCause(), worker);
+          if (begun != null
+              && failure instanceof DeltaForgeException own
+              && own.code() == ErrorCode.UNAVAILABLE) {
+            acceptor.fail(begun);
+          }
+          throw failure;
         } catch (InterruptedException e) {
           Thread.currentThread().interrupt();
           throw new DeltaForgeException(

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -39,6 +40,7 @@ final class RemoteAcceptor implements Acceptor {
   private static final String ACCEPT_STAGED = "accept-staged";
   private static final String REFUSE = "refuse-upload";
   private static final String END = "end-upload";
+  private static final String FAIL = "fail-upload";
 
   /** Stands for this process among the URLs. */
   private static final String HERE = "";
@@ -101,11 +103,16 @@ final class RemoteAcceptor implements Acceptor {
         });
     peers.serve(ACCEPT_STAGED, Staged.class, staged -> acceptor.accept(staged.batch, staged.files));
     peers.serve(REFUSE, Refusal.class, refusal -> acceptor.refuse(refusal).orElse(null));
+    serveNotice(peers, END, acceptor::end);
+    serveNotice(peers, FAIL, acceptor::fail);
+  }
+
+  private static void serveNotice(Peers peers, String route, Consumer<UploadContext> take) {
     peers.serve(
-        END,
+        route,
         UploadContext.class,
         outlook -> {
-          acceptor.end(outlook);
+          take.accept(outlook);
           return null;
         });
   }
@@ -182,11 +189,20 @@ final class RemoteAcceptor implements Acceptor {
 
   @Override
   public void end(UploadContext outlook) {
+    tell(outlook, END, Acceptor::end);
+  }
+
+  @Override
+  public void fail(UploadContext outlook) {
+    tell(outlook, FAIL, Acceptor::fail);
+  }
+
+  private void tell(UploadContext outlook, String route, BiConsumer<Acceptor, UploadContext> here) {
     String url = begunAt.remove(outlook.upload());
     if (HERE.equals(url)) {
-      own.orElseThrow().end(outlook);
+      here.accept(own.orElseThrow(), outlook);
     } else if (url != null && !calls.isSilent(url)) {
-      var unused = peers.call(url, END, WIRE.write(outlook));
+      var unused = peers.call(url, route, WIRE.write(outlook));
     }
   }
 

@@ -116,6 +116,10 @@ public final class UploadService implements BiConsumer<Link, Link.Question> {
     @Override
     public void end(UploadContext outlook) {}
 
+    /** The server sees the failure, also if it is this process's death. */
+    @Override
+    public void fail(UploadContext outlook) {}
+
     @Override
     public void count(int change) {
       var unused = ask(Verb.COUNT, change);
