@@ -645,6 +645,68 @@ class SalvageStepsTest extends SourceCase {
   }
 
   @Test
+  void theLastEntriesOfBothLogsCostOnlyTheirBatch() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    publish(store, "b=1");
+    publish(store, "c=1");
+
+    assertThat(salvageWithoutBothLastEntries())
+        .satisfiesExactly(
+            task -> assertThat(task).contains("batch 3"),
+            task -> assertThat(task).contains("further batches", "above 3"));
+    assertThat(synced(restored)).isEqualTo("a=1 b=1");
+  }
+
+  @Test
+  void everyBatchOfALostVersionIsAskedForWithoutBothLogsEnds() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    json("submit", store, file("b=1"), "--id=first");
+    publish(store, "c=1");
+
+    assertThat(salvageWithoutBothLastEntries())
+        .satisfiesExactly(
+            task -> assertThat(task).contains("Send 'first'"),
+            task -> assertThat(task).contains("batch 3"),
+            task -> assertThat(task).contains("further batches", "above 3"));
+  }
+
+  @Test
+  void aSourceTakesAgainItsBatchInTheLastEntriesOfBothLogs() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    take("2.jsonl", "b=1");
+
+    assertThat(salvageWithoutBothLastEntries()).anyMatch(it -> it.contains("batch 2"));
+
+    assertThat(synced(restored)).isEqualTo("a=1 b=1");
+  }
+
+  @Test
+  void aStoreThatHasLostItsOnlyBatchAndVersionIsSalvaged() throws IOException {
+    json("backup", store, backup);
+    take("1.jsonl", "a=1");
+
+    assertThat(salvageWithoutBothLastEntries()).anyMatch(it -> it.contains("further batches"));
+
+    assertThat(synced(restored)).isEqualTo("a=1");
+  }
+
+  private List<String> salvageWithoutBothLastEntries() throws IOException {
+    long newest = json("status", store).get("version").asLong();
+    Files.write(store.resolve("logs/versions/0/" + newest), new byte[0]);
+    Files.write(lastEntry(), new byte[0]);
+    Path out = folder.resolve("out");
+
+    JsonNode report = json("restore", backup, restored, "--catch-up-from", store, "--salvage", out);
+
+    assertThat(report.get("catch_up").asText()).isEqualTo("salvage");
+    json("restore", backup, restored, "--no-catch-up");
+    return follow(report.at("/resend/steps"), task -> {});
+  }
+
+  @Test
   void theRecordsOutlastEveryEntry() throws IOException {
     take("1.jsonl", "a=1");
     json("backup", store, backup);

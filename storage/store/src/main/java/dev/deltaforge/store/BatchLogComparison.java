@@ -79,7 +79,7 @@ public final class BatchLogComparison {
 
   /** For a store that is being replaced. See {@link BatchLog#readPastLostEntries}. */
   public void readPastLostEntries() {
-    logs.batches().readPastLostEntries(() -> store.head().inputVersion());
+    logs.batches().readPastLostEntries(logs.versions()::readableInputVersion);
   }
 
   public boolean hasLostEntries() {

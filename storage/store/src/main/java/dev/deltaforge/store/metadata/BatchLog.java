@@ -70,7 +70,7 @@ public final class BatchLog implements AutoCloseable {
    * From now on a lost entry reads as one whose receipts {@linkplain Receipt#holdsOnlyPlace hold
    * only places}. Only for a store that is being replaced, which may then be sealed and no more.
    *
-   * @param published gives the newest version's input version
+   * @param published gives the newest readable version's input version
    */
   public void readPastLostEntries(LongSupplier published) {
     tail.readPastLostEntries(published);

@@ -56,7 +56,7 @@ final class FormatUpgrade {
       StoreLogs logs = unguarded.get();
       try (BatchLog batches = logs.batches()) {
         if (own.batches().readsPastLostEntries()) {
-          batches.readPastLostEntries(() -> logs.versions().head().inputVersion());
+          batches.readPastLostEntries(logs.versions()::readableInputVersion);
         }
         batches.raiseFormat();
       }

@@ -302,6 +302,14 @@ public final class VersionLog {
         .map(Optional::get);
   }
 
+  /** Returns the input version of the newest version that is not damaged, or else 0. */
+  public long readableInputVersion() {
+    return Damage.unlessDamaged(this::head)
+        .or(() -> stillReadable().findFirst())
+        .map(Version::inputVersion)
+        .orElse(0L);
+  }
+
   /** Returns how many versions have been published, and reads none. */
   public long count() {
     return log.head();
