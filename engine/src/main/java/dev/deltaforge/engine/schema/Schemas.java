@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * The schemas of a store's inputs. Read them after the batches or the version whose records are to
@@ -21,7 +22,8 @@ import java.util.function.UnaryOperator;
  *
  * @param changed the inputs that a deployment has changed or added. Any other has the one its job
  *     declares
- * @param inherited see {@link #inheritedBy}. It has the inputs that have changed since
+ * @param inherited see {@link #inheritedBy}. It has the inputs that have changed since, or had a
+ *     waiting job
  */
 public record Schemas(
     Map<String, InputSchema> changed,
@@ -83,6 +85,35 @@ public record Schemas(
   public int inheritedBy(String input) {
     return inherited.getOrDefault(
         input, changed.containsKey(input) ? changed.get(input).number() : 0);
+  }
+
+  /**
+   * Returns these schemas without inheriting the fields that only a waiting job had added.
+   *
+   * @param live the {@link InputFormat} of each input of the job that is live
+   */
+  public Schemas inheritingOnly(Map<String, String> live) {
+    Map<String, Integer> first = new TreeMap<>(inherited);
+    changed.forEach(
+        (input, schema) -> {
+          int last = inheritedBy(input);
+          // A retired version may have had another key, so only the fields are compared.
+          String format = live.getOrDefault(input, "");
+          IntStream.rangeClosed(0, last)
+              .filter(it -> format.startsWith(InputFormat.describe(schema.versions().get(it))))
+              .max()
+              .stream()
+              .filter(it -> it < last && schema.hadAllFieldsOf(last, schema.versions().get(it)))
+              .forEach(it -> first.put(input, it));
+        });
+    return new Schemas(changed, first);
+  }
+
+  /** As the other {@code inheritingOnly}, for saved schemas. */
+  public static Optional<byte[]> inheritingOnly(Map<String, String> live, Optional<byte[]> saved) {
+    Schemas before = parse(saved);
+    Schemas after = before.inheritingOnly(live);
+    return after.equals(before) ? saved : Optional.of(after.save());
   }
 
   /** Returns the layout of an input that was last deployed in this {@link InputFormat}. */

@@ -99,7 +99,10 @@ record DeploymentWriter(Store store, CandidateJob job) {
       return Optional.empty();
     }
     return Optional.of(next)
-        .filter(it -> recorded.replaceWith(store, seen, it, schemas) || wasMade(it));
+        .filter(
+            it ->
+                recorded.replaceWith(store, seen, it, Deployments.inheriting(it, schemas))
+                    || wasMade(it));
   }
 
   /** A commit whose answer is lost seems to have failed once the log has dropped its entry. */

@@ -574,7 +574,7 @@ public record Deployments(Store store) {
     Optional<byte[]> seen = store.knownSchemas();
     Optional<byte[]> schemas =
         (phaseOf(before) != Phase.LIVE || phaseOf(after) != Phase.LIVE) && Schemas.anyChanged(seen)
-            ? schemasFor(after, seen)
+            ? inheriting(after, schemasFor(after, seen))
             : seen;
     boolean isSame = after.equals(before) && Arrays.equals(seen.orElse(null), schemas.orElse(null));
 
@@ -583,6 +583,16 @@ public record Deployments(Store store) {
     }
     unloadRetired(after);
     return true;
+  }
+
+  /**
+   * An earlier release did not hold a waiting job for its sources, so its fields are yet to fill.
+   */
+  static Optional<byte[]> inheriting(Deployment newest, Optional<byte[]> schemas) {
+    return live(newest)
+        .filter(it -> phaseOf(newest) == Phase.BUILDING)
+        .flatMap(it -> Schemas.inheritingOnly(it.inputs(), schemas))
+        .or(() -> schemas);
   }
 
   private Optional<byte[]> schemasFor(Deployment newest, Optional<byte[]> seen) {

@@ -784,6 +784,25 @@ class KafkaSourceIT {
     assertThat(published()).isEqualTo("a=1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFieldWhoseDeploymentWaitsAtTheUpgradeWaitsForTheReload(boolean readsFirst)
+      throws Exception {
+    leaveATableOfAnEarlierRelease();
+    library.deployBooksOf(
+        "String id, java.util.Optional<Long> size, java.util.Optional<String> text");
+    leaveSchemasOfAnEarlierRelease();
+    if (readsFirst) {
+      stops("[text]");
+    }
+    heldCutover();
+    stops("[text]");
+
+    synced(Resume.RELOAD, OVERWRITE);
+    cutOver();
+    assertThat(published()).isEqualTo("a=1");
+  }
+
   @Test
   void aFieldThatCameBeforeTheUpgradeHoldsAndStopsNothing() throws Exception {
     leaveATableOfAnEarlierRelease();
@@ -1493,6 +1512,10 @@ class KafkaSourceIT {
     leavePositionAfterOneMessage(
         Map.of("caught_up", "" + System.currentTimeMillis(), "retention_ms", "86400000"));
     published();
+    leaveSchemasOfAnEarlierRelease();
+  }
+
+  private void leaveSchemasOfAnEarlierRelease() {
     library.store.updateSchemas(
         saved ->
             saved.map(

@@ -9,6 +9,7 @@ import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.connect.source.SourceProvider;
+import dev.deltaforge.engine.schema.InputFormat;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.task.Runner;
@@ -201,8 +202,10 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   @Override
   public Optional<Integer> inheritedSchemaAt(Map<String, String> position) {
+    // This read may come before any process has looked at the waiting deployment.
+    Map<String, String> live = Map.of(input.name(), InputFormat.of(input));
     return SourcePoint.precedesFilledSchema(position)
-        ? Optional.of(Schemas.in(store).inheritedBy(input.name()))
+        ? Optional.of(Schemas.in(store).inheritingOnly(live).inheritedBy(input.name()))
         : Optional.empty();
   }
 
