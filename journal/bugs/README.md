@@ -684,6 +684,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A store in a read-only image could not be read](a-store-on-a-read-only-image-cannot-be-read.md)
 - [A store that was renamed in HDFS got no server](a-renamed-store-gets-no-server.md)
 - [A store that was restored to a new cluster took no batch](a-store-restored-to-a-new-cluster-takes-no-batch.md)
+- [A store without the last entries of both logs could not be salvaged](no-salvage-without-the-last-entries-of-both-logs.md)
 - [A stranger could forge and read the leader's status in ZooKeeper](a-stranger-can-forge-and-read-the-status-in-zookeeper.md)
 - [A stream of slow poison records was never published](a-stream-of-slow-poison-records-is-never-published.md)
 - [A stream with poison records is never published](a-stream-with-poison-records-is-never-published.md)
