@@ -115,3 +115,16 @@ These had `443e3e9a0`, seed 1, some of the faults, and [the checks that were mad
 - **A test that went with its mechanism hid the return of [a fixed bug](bugs/an-expired-debezium-topic-passed-if-first-read-as-plain.md).** Its case was still possible under the new rule.
 - **Fault tests grew looser without an edit.** They struck Spark's workers, which small runs no longer use. They now strike the ingest processes too.
   Likewise the script for zstd's windows measured only the server, whose child now parses uploads. It now counts both.
+
+## For release 0.5.0
+
+An independent trial extended these clients by resident workers over S3, workers without a DataNode, and workers that retire under load. Its program is not in this repository. It made 47 kinds of check, and noticed all 16 errors that were planted for it.
+
+| build | storage | fault periods | batches | versions | reads | failed checks |
+| --- | --- | --- | --- | --- | --- | --- |
+| `c68f47161` | a folder, S3 and HDFS | 52 | 5,065 | 1,288 | 34,732 | 0 |
+| the release's product code, `33104ebef` | a folder | 9 | 452 | 259 | 2,596 | 0 |
+| | S3 | 7 | 448 | 73 | 3,148 | 0 |
+| | HDFS | 6 | 898 | 250 | 4,781 | 0 |
+
+That trial's three finds, all about a quarantine after noise and a change of fields, came from reading and from twin stores. No record reached them.

@@ -713,3 +713,18 @@ All had seed 1 and four minutes. They ran two at a time on eight cores, beside b
 | `passing`, with the harness mended | 16 | 189 | 22 | every promise held |
 
 `repairs` [broke `SERVED`](bugs/records-that-end-ingest-processes-make-cluster-up-give-up.md), and passed after the fix, with 8 faults and a longest wait of 67 s.
+
+## All campaigns, for release 0.5.0
+
+All 24 had seed 1 and four minutes, a fifth of the default. They ran four or five at a time beside `.ci/long`, at a load of about 130 on 32 cores, so they have few faults and long waits.
+Those of the first five rows had `90242ec4f`, and the others `9756cc5a5`. Two later fixes, to the salvage and to the upgrade of a Debezium input, met no campaign.
+
+| campaign | faults | versions | longest wait for one, s | result |
+| --- | --- | --- | --- | --- |
+| `alone`; `threes`; `fives`; `admin`; `blobs` | 10; 24; 29; 32; 18 | 324; 430; 148; 541; 578 | 20; 21; 31; 22; 28 | every promise held |
+| `links`; `worker-links`; `worker-grid` | 17; 21; 15 | 136; 294; 273 | 15; 16; 15 | every promise held |
+| `repairs`; `passing`; `noisy`; `loops` | 11; 14; 8; 10 | 541; 357; 417; 364 | 40; 21; 43; 45 | every promise held |
+| `local`; `local-admin`; `local-repairs`; `local-loops`; `local-blobs-admin`; `local-blobs-repairs` | 17; 24; 17; 13; 16; 14 | 650; 2,221; 666; 646; 1,009; 631 | 25; 3; 53; 48; 3; 43 | every promise held |
+| `local-noisy` | 8 | 1,056 | 47 | **broke `SERVED`:** [a plain repeat never got past an endless function](bugs/a-plain-repeat-never-got-past-an-endless-function.md) |
+| `local-noisy`, after that fix | 14 | 1,178 | 33 | every promise held. We did not check that it met the same case, which the fix's tests force |
+| `grid`; `stock-spark`; `stock-links`; `local-blobs`; `pairs` | 21; 16; 21; 25; 35 | 181; 346; 165; 1,067; 182 | 15; 22; 17; 20; 18 | every promise held |
