@@ -1,11 +1,46 @@
 # Class archives and the guard
 
-**The problem.** In a rehearsal on ten workers, every executor crashed in its first task, inside Java 17's `klassVtable::update_inherited_vtable`. No cluster of more than five machines could have run `webindex`.
+**The decision.** A JVM that has the guard has no archive of our classes, and the guard refuses a JVM that was given one. The JDK's own archive stays.
 
-**The cause.** A class archive holds classes compiled for Java 5, such as ASM's, without linking them. Once the guard has redefined any class, Java builds the method table of each archived class as it loads it.
-We infer from the stack that it crashes if the superclass was loaded before the redefinition and is still not linked. Our rewriting of a job loads ASM's visitors early, and [the shared sort](sorting-once.md) had just begun to load their subclasses on executors.
+**The problem.** Commands in a source tree, and executors on over five machines, started from such an archive. It crashed Java in four ways, and we stepped around each one:
 
-**Why no test saw it.** Clusters on one machine make no archive, to start sooner. [An earlier crash](wide-ingest.md#a-crash-that-the-trial-found) had the same blind spot, and its test covered only the JDK's classes.
+| crash | what we did |
+| --- | --- |
+| [An archived lambda of `JobLoader`](modules.md) | Kept lambdas out of its nested classes |
+| [Generated `Species` classes](wide-ingest.md#a-crash-that-the-trial-found) | Left them out |
+| Every executor of a rehearsal, in `klassVtable::update_inherited_vtable` | Left out classes compiled for Java 5, which an archive holds unlinked |
+| [A lambda of `ProcessImpl`](bugs/submit-crashes-on-its-class-archive.md) | Kept JNA from starting a process |
 
-**The fix.** The archive leaves out every listed class that was compiled for Java 5 or earlier, in 25 lines. `ClassArchiveIT` now runs the demo on the executors' archive; without the fix, that demo crashes in the same place.
-To drop the archive would have removed the cause, but it [shortens the start of executors](cold-workers.md) by a quarter.
+Each time we guessed that the archive was otherwise sound. [The fifth crash](bugs/a-class-archive-makes-java-call-a-wrong-method.md) showed that it is not.
+
+**The cause.** Once any class is redefined, as the guard does, Java rebuilds each archived class's method tables as it loads it. It reads the superclass and the interfaces for that, and takes no lock.
+Linking an archived class of the class path rebuilds that class's own tables, and they are wrong for a moment. If one thread links while another loads a subclass, the subclass copies that moment.
+
+**How we know.** A program of a dozen lines has 1,500 generated families of classes. For each, one thread links the parent after a random wait of up to 60 µs, while another loads the child. Ten runs of each, on Java 17.0.15:
+
+| archive | `java.io.File` redefined | parent is an interface | parent is a class |
+| --- | --- | --- | --- |
+| dynamic, as the command's | yes | 10 crashes, at the address of ours | no crash; 31 to 80 classes call an overridden method |
+| static, as the executors' | yes | 10 crashes | no crash; 28 to 72 such classes |
+| dynamic | no | none | none |
+| none | yes | none | none |
+| the same classes on the boot class path, as the JDK's own | yes | none | none |
+
+Java 25 does the same as 17 with the dynamic archive, in five runs of five. We have seen no wrong row from this, and have not forced the wrong call in the product itself.
+
+| other option | why not |
+| --- | --- |
+| Link every archived class before the guard starts | Every command would load 4,000 classes, and one that is missed brings the fault back |
+| Put our jars on the boot class path | The guard and the job's loader tell code apart by its loader |
+| An archive of only the JDK's classes | Two of the four earlier crashes were in those, and they are a fifth of what our archive added. Not timed |
+
+**The cost.** An unpacked distribution's commands never had an archive. In a source tree, on 7 cores and a store of 2,000 pages, the second of two runs:
+
+| command | with | without |
+| --- | --- | --- |
+| `status` | 0.5 s, 1.0 core-s | 0.9 s, 1.5 core-s |
+| `submit` | 1.1 s, 2.3 core-s | 1.6 s, 3.2 core-s |
+| `run`, with nothing pending | 1.3 s, 3.3 core-s | 1.9 s, 4.7 core-s |
+
+Executors lose [a quarter off their start](cold-workers.md#an-archive-of-classes), which was 4 s after a leader's death on seven workers. All runs on 500 machines had that archive, and none was repeated without it.
+In return, a worker's first start is 25 s shorter, and so is a source tree's first use by one demo.

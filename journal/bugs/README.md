@@ -102,6 +102,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A changed static field or setting mixed rows](changed-static-field-or-setting-mixes-rows.md)
 - [A charter from a backup lifts the seal](a-charter-from-a-backup-lifts-the-seal.md)
 - [A cherry-pick stopped an Iceberg source](a-cherry-pick-stops-an-iceberg-source.md)
+- [A class archive made Java crash, or call a wrong method](a-class-archive-makes-java-call-a-wrong-method.md)
 - [A class file that was read as a resource kept stale rows](deploy-keeps-stale-rows-of-a-class-read-as-resource.md)
 - [A class in a LinkedHashMap kept stale rows](class-in-linked-hash-map-keeps-stale-rows.md)
 - [A class that the data names kept stale rows](deploy-keeps-stale-rows-of-a-class-named-by-data.md)

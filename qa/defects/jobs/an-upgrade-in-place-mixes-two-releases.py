@@ -13,7 +13,7 @@ def unpack(command, folder):
     if archives := sorted(glob.glob(home + "-*.tar"), key=os.path.getmtime):
         names = subprocess.run(["tar", "xvf", archives[-1], "-C", folder], capture_output=True, text=True, check=True).stdout
         return f"{folder}/{names.split('/')[0]}/deltaforge"
-    shutil.copytree(home, folder + "/deltaforge", dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.jsa"))
+    shutil.copytree(home, folder + "/deltaforge", dirs_exist_ok=True)
     return folder + "/deltaforge/deltaforge"
 
 def use(command, store):

@@ -28,11 +28,7 @@ class NamesInTextTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "deltaforge",
-        "cluster/launcher/src/main/resources/dev/deltaforge/launcher/process/executor.classlist",
-        "examples/src/main/resources/META-INF/deltaforge/jobs.properties"
-      })
+      strings = {"deltaforge", "examples/src/main/resources/META-INF/deltaforge/jobs.properties"})
   void aFileNamesOnlyWhatExists(String file) throws IOException {
     checkExist(namesIn(Files.readString(ROOT.resolve(file))));
   }

@@ -27,6 +27,7 @@ final class HookInstaller {
   static synchronized void install() {
     if (!hasTried) {
       Instrumentation jvm = instrumentation();
+      refuseClassArchive(jvm);
       hasTried = true;
       try {
         addHooks(jvm);
@@ -49,6 +50,31 @@ final class HookInstaller {
       throw cannotGuard(e, "Make room in the folder for temporary files.");
     } catch (Throwable e) {
       throw cannotGuard(e, SUPPORTED);
+    }
+  }
+
+  /**
+   * Once any class is redefined, the JVM rebuilds each archived class's method table as it loads
+   * it, even from a superclass that another thread is just linking. A call may then reach the wrong
+   * method. The JDK's own archive is safe. See journal/class-archives.md.
+   */
+  private static void refuseClassArchive(Instrumentation jvm) {
+    String[] options;
+    try {
+      open(jvm, Object.class.getModule(), "jdk.internal.misc");
+      options =
+          (String[])
+              Class.forName("jdk.internal.misc.VM").getMethod("getRuntimeArguments").invoke(null);
+    } catch (ReflectiveOperationException e) {
+      throw cannotGuard(e, SUPPORTED);
+    }
+    for (String option : options) {
+      if (option.startsWith("-XX:SharedArchiveFile=") || option.startsWith("-XX:AOTCache=")) {
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            "Cannot guard a job in a JVM with an archive of classes, so none was run. Remove %s from Java's options."
+                .formatted(option));
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,24 +22,24 @@ class HookInstallerTest {
     }
   }
 
+  @Test
+  void aJvmWithAnArchiveOfClassesIsRefused(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    String option = "-XX:SharedArchiveFile=" + folder.resolve("classes.jsa");
+    Path log = folder.resolve("log");
+
+    assertThat(install(log, option)).isNotZero();
+
+    assertThat(log).content().contains("Remove " + option + " from Java's options.");
+  }
+
   /** With these options the JVM verifies each class as it links it, and says so. */
   @Test
   void noClassIsLeftForAnotherThreadToLinkWhileItIsTransformed(@TempDir Path folder)
       throws IOException, InterruptedException {
     Path log = folder.resolve("log");
-    Process jvm =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xshare:off",
-                "-Xverify:all",
-                "-Xlog:class+init=info,redefine+class+load=debug::none",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Install.class.getName())
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start();
-    assertThat(jvm.waitFor()).isZero();
+    String logging = "-Xlog:class+init=info,redefine+class+load=debug::none";
+    assertThat(install(log, "-Xshare:off", "-Xverify:all", logging)).isZero();
 
     List<String> lines = Files.readAllLines(log);
     List<String> before =
@@ -47,5 +48,17 @@ class HookInstallerTest {
     assertThat(Hooks.all().stream().map(Hook::owner).distinct())
         .filteredOn(owner -> !before.contains(VERIFIED + owner))
         .isEmpty();
+  }
+
+  private static int install(Path log, String... options) throws IOException, InterruptedException {
+    List<String> words = new ArrayList<>();
+    words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    words.addAll(List.of(options));
+    words.addAll(List.of("-cp", System.getProperty("java.class.path"), Install.class.getName()));
+    return new ProcessBuilder(words)
+        .redirectErrorStream(true)
+        .redirectOutput(log.toFile())
+        .start()
+        .waitFor();
   }
 }

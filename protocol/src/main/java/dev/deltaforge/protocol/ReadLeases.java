@@ -106,8 +106,7 @@ public final class ReadLeases {
         if (unset.contains(FOLDER) && !System.getProperty("user.home", "").startsWith("/")) {
           System.setProperty(FOLDER, System.getProperty("java.io.tmpdir"));
         }
-        // Otherwise JNA runs ldconfig. Java 17 crashes on a class archive that was saved by a JVM
-        // with the guard after it started a process.
+        // Otherwise JNA starts a process for ldconfig.
         if (unset.contains(SEARCH_PATH)) {
           System.setProperty(SEARCH_PATH, "");
         }

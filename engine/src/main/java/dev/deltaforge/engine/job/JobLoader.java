@@ -197,10 +197,6 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
     return this;
   }
 
-  /**
-   * The method reference must not move to a nested class. Java 17 leaves this class out of the
-   * command's class archive, and crashes on an archived lambda whose outer class is missing.
-   */
   @Override
   public JobFiles files() {
     return new JobFiles(pathsOfFiles(), guard::scratch);

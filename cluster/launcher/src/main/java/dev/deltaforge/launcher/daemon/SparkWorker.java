@@ -6,7 +6,6 @@ import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.DiskFiles;
 import dev.deltaforge.launcher.description.Role;
-import dev.deltaforge.launcher.process.ClassArchive;
 import dev.deltaforge.launcher.process.JavaCommand;
 import dev.deltaforge.launcher.process.Probe;
 import dev.deltaforge.launcher.process.Processes;
@@ -38,17 +37,11 @@ final class SparkWorker extends Program {
     // These two make Spark take the folder for an installation.
     Path empty = Files.createDirectories(conf.resolve("jars"));
     DiskFiles.write(conf.resolve("RELEASE"), Product.RELEASE);
-    if (SparkSettings.archivesClasses(cluster)) {
-      // As Spark will put it together.
-      String classPath =
-          String.join(File.pathSeparator, empty + "/", empty + "/*", JavaCommand.sparkLibraries());
-      new ClassArchive(scratch.resolve(SparkSettings.CLASS_ARCHIVE), classPath).ensure();
-    }
     return SparkMaster.command(cluster, daemon, "dev.deltaforge.standalone.PacedWorker")
         .tuned("-Xmx128m")
         .environment("JAVA_HOME", System.getProperty("java.home"))
         .environment("SPARK_HOME", conf)
-        // An archive of classes is refused if any file precedes its jars on the class path.
+        // Spark puts this folder on the class path, ahead of the jars.
         .environment("SPARK_CONF_DIR", empty)
         .environment("SPARK_SCALA_VERSION", "2.13")
         .environment(

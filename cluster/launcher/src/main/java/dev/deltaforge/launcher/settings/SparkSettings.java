@@ -3,7 +3,6 @@ package dev.deltaforge.launcher.settings;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Description;
-import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.process.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,16 +15,12 @@ public final class SparkSettings {
   /** The variable through which each worker gives its executor a port of its own. */
   public static final String EXECUTOR_PORT = "DELTAFORGE_EXECUTOR_PORT";
 
-  /** In a worker's scratch folder, three levels above its executor's. */
-  public static final String CLASS_ARCHIVE = "executor.jsa";
-
   private static final int EXECUTOR_GIB_A_CORE = 2;
 
   /** Of 4 GiB, the resident worker takes 1.4, the other daemons 0.4, and an executor's JVM 0.4. */
   private static final String EXECUTOR_OF_A_LONE_CORE = "1536m";
 
   private static final int EXECUTOR_PORTS = 4;
-  private static final int MOST_MACHINES_OF_A_TRIAL = 5;
 
   /**
    * What outlives one collection is mostly blocks of the shuffle, which last as long as their task.
@@ -42,14 +37,6 @@ public final class SparkSettings {
   /** Java knows the option only on Linux. This machine speaks for the workers. */
   private static boolean givesHugePagesOnRequest() throws IOException {
     return Files.isReadable(HUGE_PAGES) && Files.readString(HUGE_PAGES).contains("[madvise]");
-  }
-
-  /** A small or local cluster is for trying things, and would rather be up half a minute sooner. */
-  public static boolean archivesClasses(ClusterFolder cluster) {
-    return cluster.topology().of(Role.WORKER).stream()
-            .filter(worker -> !worker.host().startsWith("127."))
-            .count()
-        > MOST_MACHINES_OF_A_TRIAL;
   }
 
   /** Returns false if a worker has more executors than ports for them. They then take free ones. */
@@ -95,7 +82,6 @@ public final class SparkSettings {
             JavaCommand.FEW_WAKE_UPS,
             "-XX:ActiveProcessorCount=" + cores,
             "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.io.tmpdir=.",
-            archivesClasses(cluster) ? "-XX:SharedArchiveFile=../../../" + CLASS_ARCHIVE : "",
             description.jvm().getOrDefault("executor", ""));
     SettingsFile.defaults("spark-driver")
         .set("spark.authenticate.secret", cluster.secret().password("spark"))
