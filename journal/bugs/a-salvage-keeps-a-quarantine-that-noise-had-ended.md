@@ -11,11 +11,22 @@
 | other option | why not |
 | --- | --- |
 | Release each key that has a line of noise | A repeat of the last line ends no quarantine |
-| Let a line carry the hash of the noise that it stands for | A new kind of line, which any producer could send |
 
-**What stays.** For lines that come after the salvage, and for published batches that it repeats, the last line sent is the salvage's. So a repeat of the noise ends a quarantine, as a trial of this fix showed for 12 of 120 random keys.
-That is open, and a fix is left to try: the salvage could leave those keys' hashes in the restored store, as it does the checks' sizes, for the run that takes the records to adopt. It was not tried, since it changes every run's rules for keys.
+**The second fix.** For lines that came after the salvage, the last line sent was still the salvage's. So a repeat of the noise ended a quarantine, as a trial showed for 12 of 120 random keys, and a repeat of the kept record ended none.
+Now a salvaged line whose record stands in for noise ends in the field `_deltaforge_sent` (`LastSent`). It has the hashes that the old store kept of the noise. The upload stores them as it does a noise marker's, so no rule of a run has changed.
+A seal, which hashes the line with the store's secret, makes the field void in any line that the salvage did not write as it stands.
 
-**Test.** `NoisyPagesIT.aSalvageEndsOrKeepsEachQuarantineAsTheOldStoreDid`. `aSalvagedQuarantineOutlastsARepeatOfItsNoise` is expected to fail.
+| other option | why not |
+| --- | --- |
+| Leave the hashes in the restored store, for the run that takes the records | Every run would look for them, and most of a crawl's keys have some. They would have to follow each pending batch too |
+| The same field without a seal | In a line that an operator has corrected, it would keep the correction in quarantine. In another store its hashes mean nothing |
+| Pass on only the hashes of quarantined keys | Any other key may be quarantined later |
 
-**Cost.** Two passes over the pending keys for each such batch.
+Such a line counts among its batch's stamps. Otherwise the first load into an empty backup would take the short way, which saves none.
+
+**What stays.** The hashes are of the line in the fields of its time. If the old store gained a field after the backup and lost it again, the restored store may never have that field, and then compares no hashes field by field.
+By reading, a repeat of noise from that time may then still end a quarantine, unless the noise was only in that field. The steps of the first fix stay for that reason.
+
+**Test.** `NoisyPagesIT.aSalvageEndsOrKeepsEachQuarantineAsTheOldStoreDid`, `aSalvagedQuarantineOutlastsARepeatOfItsNoise` and `aSalvagedStoreQuarantinesAsItsTwinDoes`, and `LastSentTest`.
+
+**Cost.** Two passes over the pending keys for each such batch. A salvaged line with the field is about 100 bytes longer, is hashed twice more, and is never a marker. Any other JSON line costs a look at one byte.

@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jsoup.Jsoup;
 import org.junit.jupiter.api.AfterEach;
@@ -27,7 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The web index with its noise ignored, against a rerun that keeps every byte. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -219,9 +222,6 @@ class NoisyPagesIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the restored store takes the kept page for the last line",
-      withExceptions = AssertionError.class)
   void aSalvagedQuarantineOutlastsARepeatOfItsNoise() throws Exception {
     Path restored = folder.resolve("restored");
 
@@ -229,6 +229,85 @@ class NoisyPagesIT {
     Cli.json("run", restored);
 
     assertThat(Cli.json("quarantined", restored).get("records")).hasSize(1);
+  }
+
+  /** Each key gets its own history of three small fetches, and a twin store loses no file. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSalvagedStoreQuarantinesAsItsTwinDoes(boolean isBackupEmpty) throws Exception {
+    Random random = new Random(Long.getLong("seed", 1));
+    store = folder.resolve("old");
+    Path backup = folder.resolve("backup");
+    Cli.json(withJob("init", store, "--partitions=2", "--param=noise=ignore"));
+    String url = serve();
+    if (!isBackupEmpty) {
+      fetchAndQuarantine(random, url);
+      Cli.json("run", url);
+      fetchAndQuarantine(random, url);
+    }
+    Cli.json("run", url);
+    // No catch-up can add to a backup with other partitions.
+    Cli.json("backup", store, backup, "--partitions=3");
+    for (int round = 0; round < 3; round++) {
+      Cli.json("run", url);
+      fetchAndQuarantine(random, url);
+    }
+    if (isBackupEmpty) {
+      Cli.json("submit", url, smallFetches(random, 1));
+      Cli.json("release", url, "--all");
+      Cli.json("run", url);
+    }
+    assertThat(Cli.json("status", url).at("/noise/lines").asLong()).isPositive();
+    server.destroyForcibly().waitFor();
+    Path twin = folder.resolve("twin");
+    Cli.json("backup", store, twin);
+    Cli.json("restore", twin, folder.resolve("whole"), "--no-catch-up");
+    twin = folder.resolve("whole");
+    Path restored = folder.resolve("restored");
+
+    salvage(backup, restored);
+
+    for (int round = 0; round < 2; round++) {
+      fetchAndQuarantine(random, twin, restored);
+      Path later = smallFetches(random, 2);
+      assertThat(quarantinedAfter(later, restored))
+          .isNotEmpty()
+          .isEqualTo(quarantinedAfter(later, twin));
+    }
+  }
+
+  private void fetchAndQuarantine(Random random, Object... stores) throws IOException {
+    // The first batch brings every key.
+    Path lines = smallFetches(random, fetches > 1 ? 4 : 1);
+    List<String> keys = everyFewSites(random, 3).mapToObj("http://site%d.com/"::formatted).toList();
+    for (Object to : stores) {
+      Cli.json("submit", to, lines);
+      Cli.json(Stream.concat(Stream.of("quarantine", to, "--reason=why"), keys.stream()).toArray());
+    }
+  }
+
+  private Path smallFetches(Random random, int every) throws IOException {
+    String page = "{\"url\":\"http://site%d.com/\",\"html\":\"<script>nonce=%d;%s</script>text\"}";
+    return Files.write(
+        folder.resolve(++fetches + ".jsonl"),
+        everyFewSites(random, every)
+            .mapToObj(it -> page.formatted(it, random.nextInt(3), "f();".repeat(300)))
+            .toList());
+  }
+
+  private static IntStream everyFewSites(Random random, int every) {
+    return IntStream.range(0, 3 * PAGES).filter(it -> random.nextInt(every) == 0);
+  }
+
+  private static List<String> quarantinedAfter(Path lines, Path of) {
+    Cli.json("submit", of, lines);
+    Cli.json("run", of);
+    return Cli.json("quarantined", of, "--limit=1000")
+        .get("records")
+        .valueStream()
+        .map(it -> it.at("/key/url").asText())
+        .sorted()
+        .toList();
   }
 
   /** New noise ends the second quarantine. Returns the first one's last line, which was noise. */
@@ -247,7 +326,11 @@ class NoisyPagesIT {
       Cli.json("submit", store, second);
     }
     Files.delete(store.resolve("logs/batches/0/2"));
+    salvage(backup, restored);
+    return second;
+  }
 
+  private void salvage(Path backup, Path restored) {
     JsonNode report =
         Cli.json(
             "restore",
@@ -261,7 +344,6 @@ class NoisyPagesIT {
     for (JsonNode step : report.at("/resend/steps")) {
       Cli.run(step.get("command").valueStream().map(JsonNode::asText).toArray()).succeeded();
     }
-    return second;
   }
 
   private String serve() throws IOException {

@@ -1,6 +1,8 @@
 package dev.deltaforge.engine.batch;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * Says that a kept record stands in for another: for a line that was taken for noise, or for that
@@ -33,6 +35,12 @@ public record StandIn(long kept, long sent, long live, int liveFields, long... f
   /** Returns a stored stamp as its line gave it. */
   public static Stamp removedFrom(Stamp stored) {
     return in(stored).removeFrom(stored);
+  }
+
+  /** Returns that of a stored stamp, if the record with this fingerprint stands in for noise. */
+  public static Optional<StandIn> forNoiseIn(Stamp stored, byte[] row, int fingerprintStart) {
+    long record = ByteBuffer.wrap(row).getLong(fingerprintStart);
+    return Optional.of(in(stored)).filter(it -> it.isNoise() && it.kept == record);
   }
 
   static StandIn in(Stamp stored) {

@@ -7,12 +7,15 @@ import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.BodyReader;
+import dev.deltaforge.engine.batch.Fingerprints;
 import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
+import dev.deltaforge.engine.batch.StandIn;
 import dev.deltaforge.engine.input.BasisRecords;
 import dev.deltaforge.engine.input.InputScan;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.formats.json.LastSent;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
@@ -20,6 +23,7 @@ import dev.deltaforge.store.text.RowJson;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -36,7 +40,10 @@ public final class ReadableLines implements AutoCloseable {
   private final Input<?> input;
   private final InputScan scan;
   private final Shape.Struct shape;
+  private final OutputStream file;
+  private final ByteArrayOutputStream held = new ByteArrayOutputStream();
   private final JsonGenerator out;
+  private final Fingerprints secret;
   private final Map<Shape.Struct, RowJson> renderers = new HashMap<>();
   private final RowReader in = new RowReader();
   private final RowWriter line = new RowWriter();
@@ -49,7 +56,9 @@ public final class ReadableLines implements AutoCloseable {
     this.store = store;
     this.job = job.identity();
     this.input = job.input(Optional.of(input));
-    this.out = RowJson.generator(out);
+    file = out;
+    this.out = RowJson.generator(out).disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
+    secret = new Fingerprints(store.secret());
     scan = InputScan.ofCurrent(store, State.EMPTY, this.job, this.input);
     shape = scan.shape();
   }
@@ -80,7 +89,8 @@ public final class ReadableLines implements AutoCloseable {
       if (PartLayout.isUpsert(index, keyEnd)) {
         record.truncate(0).writeFixed(0, Partitions.PREFIX);
         bodies.read(number, record);
-        writeLine(records.asTableRow(record), stamp);
+        writeLine(
+            records.asTableRow(record), stamp, StandIn.forNoiseIn(stamp, index.row(), keyEnd));
       } else if (PartLayout.kindOf(index.row(), keyEnd, index.length()) == PartLayout.Kind.DELETE) {
         writeDelete(
             Arrays.copyOfRange(index.row(), PartLayout.HEADER - Partitions.PREFIX, keyEnd), stamp);
@@ -107,8 +117,8 @@ public final class ReadableLines implements AutoCloseable {
     return input;
   }
 
-  /** Writes a kept record, given as a table's row, with its key's stamp. */
-  void writeRecord(byte[] row, Stamp stamp) {
+  /** Writes a kept record, given as a table's row, with its key's stamp and last line. */
+  void writeRecord(byte[] row, Stamp stamp, Optional<StandIn> noise) {
     String field = input.orderField().orElse(Stamp.ARCHIVE_DATE);
     if (shape.names().contains(field)
         && stamp.hasValueOf(field)
@@ -118,7 +128,7 @@ public final class ReadableLines implements AutoCloseable {
       Scales.copyWithout(shape.first(input.keyFields()), in.reset(row, Partitions.PREFIX), line);
       writeDelete(line.toArray(), stamp);
     }
-    writeLine(row, stamp);
+    writeLine(row, stamp, noise);
   }
 
   /** Returns the order value of the line that {@link #writeRecord} would write. */
@@ -141,10 +151,10 @@ public final class ReadableLines implements AutoCloseable {
       line.writeBoolean(true);
       delete = OrderedLinesSink.bySnapshot(delete);
     }
-    write(delete, input.orderField().orElse(Stamp.ARCHIVE_DATE), stamp);
+    write(delete, input.orderField().orElse(Stamp.ARCHIVE_DATE), stamp, Optional.empty());
   }
 
-  private void writeLine(byte[] row, Stamp stamp) {
+  private void writeLine(byte[] row, Stamp stamp, Optional<StandIn> noise) {
     shape.skip(in.reset(row, Partitions.PREFIX));
     line.truncate(0).writeBytes(row, Partitions.PREFIX, in.position());
     String field = input.orderField().orElse(Stamp.ARCHIVE_DATE);
@@ -152,14 +162,14 @@ public final class ReadableLines implements AutoCloseable {
       // The record has its value, unless a web archive has since found it unchanged.
       Stamp held = Stamp.heldBy(shape, in.reset(row, Partitions.PREFIX), field);
       boolean isLater = stamp.hasValueOf(field) && stamp.isTime() && held.isOlderThan(stamp);
-      write(shape, Stamp.ARCHIVE_DATE, isLater ? Stamp.ofTime(stamp.time()) : Stamp.NONE);
+      write(shape, Stamp.ARCHIVE_DATE, isLater ? Stamp.ofTime(stamp.time()) : Stamp.NONE, noise);
     } else {
-      write(shape, field, stamp);
+      write(shape, field, stamp, noise);
     }
   }
 
   /** Writes {@link #line}, with the stamp's value if that is of this field. */
-  private void write(Shape.Struct fields, String field, Stamp stamp) {
+  private void write(Shape.Struct fields, String field, Stamp stamp, Optional<StandIn> noise) {
     Shape.Struct whole = fields;
     if (stamp.hasValue() && stamp.hasValueOf(field)) {
       if (stamp.isTime()) {
@@ -175,12 +185,26 @@ public final class ReadableLines implements AutoCloseable {
       whole = OrderedLinesSink.plus(fields, field, new Shape.Maybe(Shape.Scalar.LONG));
     }
     try {
-      renderers.computeIfAbsent(whole, RowJson::new).write(line.bytes(), 0, out);
+      RowJson json = renderers.computeIfAbsent(whole, RowJson::new);
+      if (noise.isEmpty() || whole.names().stream().anyMatch(LastSent.FIELD::equalsIgnoreCase)) {
+        json.write(line.bytes(), 0, out);
+      } else {
+        writeSealed(json, new LastSent(noise.get().sent(), noise.get().fields()));
+      }
       out.writeRaw('\n');
       count++;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private void writeSealed(RowJson json, LastSent noise) throws IOException {
+    held.reset();
+    try (JsonGenerator object = RowJson.generator(held)) {
+      json.write(line.bytes(), 0, object);
+    }
+    out.flush();
+    file.write(noise.addTo(held.toByteArray(), secret));
   }
 
   private int keyEnd(byte[] row, int start) {
@@ -191,5 +215,6 @@ public final class ReadableLines implements AutoCloseable {
   @Override
   public void close() throws IOException {
     out.close();
+    file.flush();
   }
 }

@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
+import dev.deltaforge.engine.batch.StandIn;
 import dev.deltaforge.engine.input.InputScan;
 import dev.deltaforge.engine.input.QuarantineNote;
 import dev.deltaforge.engine.state.SetNames;
@@ -211,10 +212,11 @@ public final class ReadableRecords implements AutoCloseable {
     boolean isLost = own.isOlderThan(rival);
     Stamp stamp = isLost ? Stamp.NONE : own;
     if (current.isPresent() || withheld.isPresent()) {
+      Row kept = current.or(() -> withheld).get();
       Optional<byte[]> record =
-          recordLike(current.or(() -> withheld).get(), key)
-              .filter(it -> !out.valueOf(it, stamp).isOlderThan(rival));
-      record.ifPresent(it -> out.writeRecord(it, stamp));
+          recordLike(kept, key).filter(it -> !out.valueOf(it, stamp).isOlderThan(rival));
+      record.ifPresent(
+          it -> out.writeRecord(it, stamp, StandIn.forNoiseIn(own, kept.row(), key.length)));
       isLost |= record.isEmpty();
       withheld.ifPresent(
           it ->

@@ -3,6 +3,7 @@ package dev.deltaforge.formats.json;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.input.CaseSensitive;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.batch.Fingerprints;
 import dev.deltaforge.engine.batch.OriginalFormat;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
@@ -165,6 +166,11 @@ public final class LineReader extends RecordReader {
       return true;
     }
     return false;
+  }
+
+  /** Returns what a salvage has added to the line, or null. */
+  public LastSent lastSent(Fingerprints secret) {
+    return LastSent.in(bytes, start, start + length(), secret);
   }
 
   /** Returns where the line starts in the array. */
