@@ -67,6 +67,30 @@ class RequestHeadersTest extends ServerCase {
     assertThat(answerTo(server, unfinished)).matches("(?s)HTTP/1.1 431.*|reset");
   }
 
+  /** The limit may then be passed just as the server has read all that there is. */
+  @Test
+  void aLongFieldThatArrivesInPiecesIsAnsweredToo() throws IOException {
+    URI url = URI.create(rig.start().url());
+    byte[] piece = "1,".repeat(500).getBytes(UTF_8);
+
+    for (int i = 0; i < 500; i++) {
+      try (var socket = new Socket(url.getHost(), url.getPort())) {
+        socket.setTcpNoDelay(true);
+        socket.getOutputStream().write("GET /healthz HTTP/1.1\r\nFiller: ".getBytes(UTF_8));
+        try {
+          while (socket.getInputStream().available() == 0) {
+            socket.getOutputStream().write(piece);
+          }
+        } catch (SocketException closed) {
+          // What the server sent before it closed can still be read.
+        }
+
+        assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+            .isEqualTo("HTTP/1.1 431");
+      }
+    }
+  }
+
   @Test
   void aLongTrailerEndsItsRequest() throws IOException {
     Server server = rig.start();

@@ -143,23 +143,30 @@ final class LongHeaderLimiter extends HttpConnectionFactory {
       setHeaderCacheSize(0);
     }
 
+    /**
+     * Refuses in the call that passes a limit. The next call may have no bytes, and after such a
+     * one Jetty reads on, and closes the connection before the refusal is written.
+     */
     @Override
     public boolean parseNext(ByteBuffer bytes) {
+      fieldBytes = inFields() ? fieldBytes + bytes.remaining() : 0;
+      if (super.parseNext(bytes)) {
+        return true;
+      }
       if (inHeaderState() && getHeaderLength() > USUAL_HEADER_BYTES && !admitLongHeader(peer)) {
         return refuse(
             bytes,
             new HttpException.RuntimeException(
                 HttpStatus.TOO_MANY_REQUESTS_429, "too many long requests are arriving at once"));
-      }
-      // The parser splits some values into lists before anyone else sees their field.
-      if (!isState(State.HEADER) && !isState(State.TRAILER)) {
-        fieldBytes = 0;
-        return super.parseNext(bytes);
-      } else if (fieldBytes > USUAL_HEADER_BYTES + READ_BYTES) {
+      } else if (inFields() && fieldBytes > USUAL_HEADER_BYTES + READ_BYTES) {
+        // The parser splits some values into lists before anyone else sees their field.
         return refuse(bytes, tooLarge("its header or trailer has over 32 KiB of fields"));
       }
-      fieldBytes += bytes.remaining();
-      return super.parseNext(bytes);
+      return false;
+    }
+
+    private boolean inFields() {
+      return isState(State.HEADER) || isState(State.TRAILER);
     }
 
     private boolean refuse(ByteBuffer bytes, HttpException reason) {
