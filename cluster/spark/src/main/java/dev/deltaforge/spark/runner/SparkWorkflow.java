@@ -162,6 +162,7 @@ final class SparkWorkflow implements Workflow {
               .formatted(stage.name()),
           e);
     }
+    jobs++;
     long tasksBefore = tasks;
     tasksDone = () -> tasksBefore + firstsOf(outcomes).size();
     tasks += stage.tasks().size();
@@ -175,7 +176,6 @@ final class SparkWorkflow implements Workflow {
           throwFailure(soFar, false);
         });
     throwFailure(outcomes.value(), true);
-    jobs++;
     finished.add(outcomes);
 
     Map<Integer, Outcome.Done<R>> firsts = firstsOf(outcomes);

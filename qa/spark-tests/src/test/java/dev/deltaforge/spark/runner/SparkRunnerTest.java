@@ -413,6 +413,31 @@ class SparkRunnerTest {
   }
 
   @Test
+  void theRetriesOfAFailedStageAreCountedThoughSparksEventsLag() {
+    start();
+    var heard = new CompletableFuture<Void>();
+    SparkContext.getOrCreate()
+        .addSparkListener(
+            new SparkListener() {
+              @Override
+              public void onJobStart(SparkListenerJobStart job) {
+                heard.join();
+              }
+            });
+    try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, 1)) {
+      Throwing task = new Throwing(() -> new DeltaForgeException(ErrorCode.OVERLOADED, "busy"));
+
+      try {
+        assertThatThrownBy(() -> workflow.run(new Stage<>(0, "map", List.of(), List.of(task))))
+            .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+      } finally {
+        heard.completeOnTimeout(null, 100, TimeUnit.MILLISECONDS);
+      }
+      assertThat(workflow.counts().retried()).isEqualTo(9);
+    }
+  }
+
+  @Test
   void workflowsRunSideBySideAndCountApart() {
     start();
     Stream.of(3, 5, 8)
