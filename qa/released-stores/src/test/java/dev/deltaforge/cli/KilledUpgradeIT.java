@@ -3,61 +3,59 @@ package dev.deltaforge.cli;
 import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.deltaforge.cli.KillingProvider.Victim;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Kills the first batch and run on a release's store at one change to the storage after another.
  * Each time, the same two commands must then finish the upgrade.
  */
 @Tag("long")
+@Tag("seeded")
 class KilledUpgradeIT extends UpgradeChecks {
-  private static final String FORMATS = "dev.deltaforge.cli.ReleasedStore#FORMATS";
-
   /** The submit raises the format, and is killed at every change. The run skips some. */
   private static final int STRIDE = Integer.getInteger("stride", 7);
 
   private final Configuration settings = new Configuration();
 
-  @ParameterizedTest
-  @FieldSource(FORMATS)
-  void aCrawlOnADisk(int format) throws IOException {
-    onADisk(ReleasedStore.unpack(format, "crawl", folder));
+  /** Returns this JVM's share of every format's crawl and waiting deployment. */
+  static Stream<Arguments> stores() {
+    List<Arguments> all =
+        Stream.of("crawl", "deploying")
+            .flatMap(name -> ReleasedStore.FORMATS.stream().map(format -> arguments(format, name)))
+            .toList();
+    int shares = Integer.getInteger("seedShares", 1);
+    return IntStream.iterate(
+            Integer.getInteger("seedShare", 0), i -> i < all.size(), i -> i + shares)
+        .mapToObj(all::get);
   }
 
   @ParameterizedTest
-  @FieldSource(FORMATS)
-  void aWaitingDeploymentOnADisk(int format) throws IOException {
-    onADisk(ReleasedStore.unpack(format, "deploying", folder));
-  }
-
-  @ParameterizedTest
-  @FieldSource(FORMATS)
-  void aCrawlOnHdfs(int format) throws IOException {
-    onHdfs(ReleasedStore.unpack(format, "crawl", folder));
-  }
-
-  @ParameterizedTest
-  @FieldSource(FORMATS)
-  void aWaitingDeploymentOnHdfs(int format) throws IOException {
-    onHdfs(ReleasedStore.unpack(format, "deploying", folder));
-  }
-
-  private void onADisk(ReleasedStore released) throws IOException {
+  @MethodSource("stores")
+  void onADisk(int format, String name) throws IOException {
+    ReleasedStore released = ReleasedStore.unpack(format, name, folder);
     killInTurn(released, FileSystem.getLocal(settings).getRaw(), folder + "/killed-");
   }
 
-  private void onHdfs(ReleasedStore released) throws IOException {
+  @ParameterizedTest
+  @MethodSource("stores")
+  void onHdfs(int format, String name) throws IOException {
+    ReleasedStore released = ReleasedStore.unpack(format, name, folder);
     // The client that copies the stores would wait 400 ms as it closes each file.
     settings.setInt("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 2);
     settings.setInt("dfs.client.block.write.locateFollowingBlock.retries", 15);
