@@ -75,6 +75,12 @@
       </activation>
       <dependencies>
         <dependency>
+          <groupId>dev.deltaforge</groupId>
+          <artifactId>deltaforge-s3-server</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
           <groupId>org.duckdb</groupId>
           <artifactId>duckdb_jdbc</artifactId>
           <scope>test</scope>

@@ -44,7 +44,6 @@
       <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-s3-server</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
 
     <!-- Only to be laid out first. -->

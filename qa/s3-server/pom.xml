@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>deltaforge-s3-server</artifactId>
-  <description>S3 servers for the tests of any module, with faults and delays.</description>
+  <description>S3 servers for the tests of any module, with faults and delays, and ports for their other servers.</description>
 
   <properties>
     <!-- S3Proxy's version. -->

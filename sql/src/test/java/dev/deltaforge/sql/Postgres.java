@@ -3,10 +3,9 @@ package dev.deltaforge.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.deltaforge.s3server.FreePorts;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -36,10 +35,7 @@ final class Postgres implements AutoCloseable {
     programs = Collections.max(List.of(releases)).toPath().resolve("bin");
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxrwxrwx"));
     run("initdb", "-U", "test", "-A", "trust", "-E", "UTF8", "--no-locale", "--no-sync");
-    int port;
-    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = free.getLocalPort();
-    }
+    int port = FreePorts.claim();
     run("pg_ctl", "-l", "log", "-o", "-F -h 127.0.0.1 -k '' -c jit=off -p " + port, "start");
     String url = "jdbc:postgresql://127.0.0.1:%d/postgres?user=test&sslmode=disable";
     connection = DriverManager.getConnection(url.formatted(port));

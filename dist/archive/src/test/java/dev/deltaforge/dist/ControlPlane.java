@@ -2,10 +2,10 @@ package dev.deltaforge.dist;
 
 import static dev.deltaforge.dist.TeamCluster.HOST;
 import static dev.deltaforge.dist.TeamCluster.await;
-import static dev.deltaforge.dist.TeamCluster.freePort;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.dist.Product.Outcome;
+import dev.deltaforge.s3server.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +31,7 @@ final class ControlPlane {
   ControlPlane(TeamCluster team, Path folder) throws Exception {
     this.team = team;
     this.folder = Files.createDirectories(folder);
-    int port = freePort();
+    int port = FreePorts.claim();
     url = "https://" + HOST + ":" + port;
     String token = UUID.randomUUID().toString();
     admin = configFor(token);
@@ -104,8 +104,8 @@ final class ControlPlane {
   }
 
   private String startEtcd() throws IOException {
-    String clients = "http://" + HOST + ":" + freePort();
-    String peers = "http://" + HOST + ":" + freePort();
+    String clients = "http://" + HOST + ":" + FreePorts.claim();
+    String peers = "http://" + HOST + ":" + FreePorts.claim();
     start(
         "etcd",
         "--data-dir=" + folder.resolve("etcd"),

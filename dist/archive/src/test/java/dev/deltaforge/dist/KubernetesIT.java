@@ -6,6 +6,7 @@ import static dev.deltaforge.dist.Product.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.s3server.FreePorts;
 import dev.deltaforge.s3server.S3Server;
 import java.io.IOException;
 import java.net.URI;
@@ -115,7 +116,7 @@ class KubernetesIT {
     cluster.kubectl("create", "--filename=" + cluster.write("---\n" + bucket));
     cluster.kubectl(
         "create", "secret", "generic", "tokens", "--from-literal=DELTAFORGE_ADMIN_TOKEN=" + TOKEN);
-    port = TeamCluster.freePort();
+    port = FreePorts.claim();
     String values = "--values=" + cluster.write(VALUES.formatted(store, port, cluster.url));
     String chart = folder.resolve("deltaforge/chart").toString();
     Path objects =

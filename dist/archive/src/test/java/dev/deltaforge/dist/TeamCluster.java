@@ -3,18 +3,15 @@ package dev.deltaforge.dist;
 import static dev.deltaforge.dist.Product.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.s3server.FreePorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,7 +23,6 @@ final class TeamCluster implements AutoCloseable {
   static final String HOST = "127.0.0.1";
 
   private static final Path JAVA_HOME = Path.of(System.getProperty("java.home"));
-  private static final Set<Integer> GIVEN_PORTS = ConcurrentHashMap.newKeySet();
 
   /** What {@code HADOOP_CONF_DIR} is to name. */
   final Path hadoopConf;
@@ -54,7 +50,7 @@ final class TeamCluster implements AutoCloseable {
 
   /** Starts a NameNode and a DataNode. Clients fail over, from that NameNode to itself. */
   void startHdfs(Product product) throws Exception {
-    int port = freePort();
+    int port = FreePorts.claim();
     String nameNode = HOST + ":" + port;
     Path conf = Files.createDirectories(folder.resolve("hdfs-conf"));
     for (String pages : List.of("hdfs", "datanode", "static")) {
@@ -97,7 +93,7 @@ final class TeamCluster implements AutoCloseable {
 
   /** Starts a master and two workers of two cores, and returns the master's URL. */
   String startStandalone(Path sparkHome, Path hadoopConf) throws Exception {
-    int port = freePort();
+    int port = FreePorts.claim();
     String url = "spark://" + HOST + ":" + port;
     String path = sparkHome.resolve("jars/*").toString();
     Process master =
@@ -134,10 +130,10 @@ final class TeamCluster implements AutoCloseable {
    */
   URI startYarn(String release, int containerMib, int... containers) throws Exception {
     String path = folder + ":" + hadoopConf + ":" + fetch("yarn", release).resolve("jars/*");
-    int web = freePort();
+    int web = FreePorts.claim();
     List<String> site = new ArrayList<>();
     for (String service : List.of("", "scheduler.", "resource-tracker.", "admin.")) {
-      site.add("yarn.resourcemanager.%saddress=%s:%d".formatted(service, HOST, freePort()));
+      site.add("yarn.resourcemanager.%saddress=%s:%d".formatted(service, HOST, FreePorts.claim()));
     }
     site.add("yarn.resourcemanager.webapp.address=" + HOST + ":" + web);
     site.add("yarn.scheduler.minimum-allocation-mb=" + containerMib);
@@ -211,17 +207,6 @@ final class TeamCluster implements AutoCloseable {
   static void await(Callable<Boolean> condition) throws Exception {
     while (!condition.call()) {
       Thread.sleep(200);
-    }
-  }
-
-  /** The system may offer a port again until its daemon has bound it, so each is given once. */
-  static int freePort() throws IOException {
-    while (true) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
-        if (GIVEN_PORTS.add(socket.getLocalPort())) {
-          return socket.getLocalPort();
-        }
-      }
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.deltaforge.dist;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.s3server.FreePorts;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -10,7 +11,7 @@ import java.util.List;
 record TeamServer(Product product, Process process, String url) {
   static TeamServer start(Product product, TeamCluster team, String store, String... options)
       throws Exception {
-    int port = TeamCluster.freePort();
+    int port = FreePorts.claim();
     ProcessBuilder serve = product.command("serve", store, "--every=off", "--port=" + port);
     serve.command().addAll(List.of(options));
     Process process = team.start("server-" + port, serve);

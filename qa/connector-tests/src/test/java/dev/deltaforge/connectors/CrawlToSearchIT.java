@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.deltaforge.faults.product.Shell;
+import dev.deltaforge.s3server.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -27,13 +28,7 @@ class CrawlToSearchIT {
         "wget, curl or python3 is not installed");
     try (var search = new OpenSearchServer(searchHome)) {
       Map<String, Integer> ports =
-          Map.of(
-              "9200",
-              search.port,
-              "8000",
-              ServerProcess.freePort(),
-              "8080",
-              ServerProcess.freePort());
+          Map.of("9200", search.port, "8000", FreePorts.claim(), "8080", FreePorts.claim());
       String page =
           Pattern.compile(String.join("|", ports.keySet()))
               .matcher(Files.readString(ROOT.resolve("docs/start/crawl-to-search.md")))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.s3server.FreePorts;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -383,7 +384,7 @@ class IcebergFolderIT {
 
   @Test
   void refusesASecretInTheUrlOfAnOption() throws IOException {
-    String catalog = "http://127.0.0.1:" + ServerProcess.freePort();
+    String catalog = "http://127.0.0.1:" + FreePorts.claim();
     for (String url : List.of(catalog + "/?client_secret=x", catalog.replace("//", "//id:x@"))) {
       assertThatThrownBy(() -> add(catalog, Map.of("oauth2-server-uri", url)))
           .hasMessageContaining("would keep that password");
@@ -414,10 +415,7 @@ class IcebergFolderIT {
                 assertThatThrownBy(() -> add(lake, Map.of(option, value)))
                     .hasMessageContaining("'" + option + "'"));
     assertThatThrownBy(
-            () ->
-                add(
-                    "http://127.0.0.1:" + ServerProcess.freePort(),
-                    Map.of("warehouse", "env:NONE")))
+            () -> add("http://127.0.0.1:" + FreePorts.claim(), Map.of("warehouse", "env:NONE")))
         .hasMessageContaining("env:");
   }
 

@@ -2,6 +2,7 @@ package dev.deltaforge.connectors;
 
 import dev.deltaforge.faults.product.Shell;
 import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.s3server.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,7 +33,7 @@ final class KafkaBroker extends ServerProcess {
        "value.converter": "org.apache.kafka.connect.json.JsonConverter",
        "value.converter.replace.null.with.default": "false"}""";
 
-  final int securePort = freePort();
+  final int securePort = FreePorts.claim();
   final Path certificate;
   final Admin admin;
 
@@ -64,7 +65,7 @@ final class KafkaBroker extends ServerProcess {
         transaction.state.log.min.isr=1
         transaction.state.log.num.partitions=1
         """
-            .formatted(port, securePort, freePort()));
+            .formatted(port, securePort, FreePorts.claim()));
     admin = Admin.create(Map.of("bootstrap.servers", address(), "enable.metrics.push", false));
     start();
   }

@@ -2,8 +2,8 @@ package dev.deltaforge.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.s3server.FreePorts;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,13 +20,7 @@ abstract class ServerProcess implements AutoCloseable {
 
   ServerProcess(Path folder) throws IOException {
     this.folder = folder;
-    port = freePort();
-  }
-
-  static int freePort() throws IOException {
-    try (var free = new ServerSocket(0)) {
-      return free.getLocalPort();
-    }
+    port = FreePorts.claim();
   }
 
   abstract List<String> command();

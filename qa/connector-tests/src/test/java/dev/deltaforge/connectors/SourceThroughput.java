@@ -8,6 +8,7 @@ import dev.deltaforge.faults.product.Shell;
 import dev.deltaforge.formats.source.LocalFile;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.s3server.FreePorts;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -48,7 +49,7 @@ final class SourceThroughput {
     List<Process> servers = new ArrayList<>();
     try (var kafka = new KafkaBroker(Files.createDirectory(folder.resolve("broker")))) {
       for (String way : WAYS) {
-        int port = ServerProcess.freePort();
+        int port = FreePorts.claim();
         cli.json("init", folder.resolve(way), "--pipeline", "webindex");
         servers.add(
             cli.with(Map.of("DELTAFORGE_JAVA_OPTS", "-Xms4g -Xmx4g"))

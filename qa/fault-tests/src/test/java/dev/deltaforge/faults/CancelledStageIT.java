@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.faults.history.Clock;
 import dev.deltaforge.faults.product.Cli;
 import dev.deltaforge.faults.product.Http;
+import dev.deltaforge.s3server.FreePorts;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ class CancelledStageIT {
     cli.json("generate", "--pages", 8000, "--loads", "tick", "--out", folder);
     cli.json("init", store, "--pipeline", "webindex");
     cli.json("submit", store, folder.resolve("000-build"));
-    int port = freePort();
+    int port = FreePorts.claim();
     String url = "http://127.0.0.1:" + port;
     String spark = "--spark=local[" + CORES + "]";
     processes.add(
@@ -76,11 +76,5 @@ class CancelledStageIT {
           Http.Answer activity = new Http(null).get(url, "/v1/activity", Http.PATIENT);
           return activity.json().at("/running/tasks/running").asInt() >= CORES;
         });
-  }
-
-  private static int freePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0)) {
-      return socket.getLocalPort();
-    }
   }
 }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,11 +79,8 @@ public final class S3Server implements AutoCloseable {
   private S3Server(Kind kind) throws IOException {
     folder = Files.createTempDirectory("s3-server-");
     Files.createDirectories(bucketFolder());
-    int port;
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = free.getLocalPort();
-      relay = new Relay(port);
-    }
+    int port = FreePorts.claim();
+    relay = new Relay(port);
     ProcessBuilder builder = new ProcessBuilder("sh", "-c", KEEPER, folder.toString());
     builder.command().addAll(command(kind, "127.0.0.1:" + port));
     builder.environment().putAll(environment());

@@ -3,9 +3,9 @@ package dev.deltaforge.benchmarks.harness;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.benchmarks.baseline.Rerun;
 import dev.deltaforge.benchmarks.meter.Meter;
+import dev.deltaforge.s3server.FreePorts;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -109,10 +109,7 @@ public final class Machine {
   /** Serves a store that exists. */
   public Server resume(Object store, List<String> options)
       throws IOException, InterruptedException {
-    int port;
-    try (ServerSocket free = new ServerSocket(0)) {
-      port = free.getLocalPort();
-    }
+    int port = FreePorts.claim();
     List<Object> serve = new ArrayList<>(List.of("serve", store, "--port", port, "--every", "off"));
     serve.addAll(options);
     Process server = start(launcher, serve, Redirect.DISCARD);

@@ -1,9 +1,7 @@
 package dev.deltaforge.faults.product;
 
 import dev.deltaforge.faults.history.Clock;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.ServerSocket;
+import dev.deltaforge.s3server.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +27,7 @@ public final class SharedFolder implements Deployment {
   public SharedFolder(Cli cli, Path folder, int servers) {
     this.cli = cli.with(Map.of("DELTAFORGE_JAVA_OPTS", "-Xmx1g -XX:ActiveProcessorCount=3"));
     this.folder = folder;
-    ports = IntStream.generate(SharedFolder::freePort).distinct().limit(servers).boxed().toList();
+    ports = IntStream.generate(FreePorts::claim).limit(servers).boxed().toList();
     processes = new Process[servers];
   }
 
@@ -108,7 +106,13 @@ public final class SharedFolder implements Deployment {
         name(server),
         () -> {
           if (!processes[server].isAlive()) {
-            throw new IllegalStateException("A server ended. See " + log(server));
+            throw new IllegalStateException(
+                "%s ended with %d. The end of %s:%n%s"
+                    .formatted(
+                        name(server),
+                        processes[server].exitValue(),
+                        log(server),
+                        Shell.attempt(Map.of(), "tail", "-n", 40, log(server)).output()));
           }
           return http.get(servers().get(server), "/v1/status", Duration.ofSeconds(5)).isOk();
         });
@@ -116,13 +120,5 @@ public final class SharedFolder implements Deployment {
 
   private static String name(int server) {
     return "server-" + (server + 1);
-  }
-
-  public static int freePort() {
-    try (ServerSocket socket = new ServerSocket(0)) {
-      return socket.getLocalPort();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.deltaforge.faults.passing.Story.Act;
-import dev.deltaforge.faults.product.SharedFolder;
 import dev.deltaforge.faults.product.Shell;
+import dev.deltaforge.s3server.FreePorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,8 +55,7 @@ class PassingFaultsIT {
         .as("this needs root and PostgreSQL")
         .isZero();
     Shell.run("chmod", "a+x", folder);
-    List<Integer> ports =
-        Stream.generate(SharedFolder::freePort).distinct().limit(SERVERS + 1).toList();
+    List<Integer> ports = Stream.generate(FreePorts::claim).limit(SERVERS + 1).toList();
     try (var postgres = new Postgres(folder.resolve("postgres"), ports.get(SERVERS));
         var servers = new Servers(folder, ports.subList(0, SERVERS))) {
       postgres.start();

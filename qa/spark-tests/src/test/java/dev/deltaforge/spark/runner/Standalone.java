@@ -3,13 +3,13 @@ package dev.deltaforge.spark.runner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.guard.Outside;
+import dev.deltaforge.s3server.FreePorts;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.CacheFolder;
 import dev.deltaforge.store.cache.CachedFiles;
 import dev.deltaforge.worker.task.FileToCache;
 import java.io.File;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,9 +55,7 @@ final class Standalone implements AutoCloseable {
             .run(System.out, System.err, "-cf", testJar() + "", "-C", "target/test-classes", "dev");
     assertThat(status).isZero();
     Outside.addTo(testJar());
-    try (ServerSocket free = new ServerSocket(0)) {
-      port = free.getLocalPort();
-    }
+    port = FreePorts.claim();
     startMaster();
     for (int worker = 0; worker < workers; worker++) {
       startWorker(worker);
