@@ -46,12 +46,8 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Tests that failed once on a crowded machine
 
-`.ci/long` has not passed whole on the last code of 0.5.0. Its JUnit tests passed on `c68f47161`. On `90242ec4f` they ran beside the campaigns, and then beside `.ci/run` and the scripts, at a load of 100 to 180 on 32 cores. These failed there:
+`.ci/long` has not passed whole on the last code of 0.5.0. Its JUnit tests passed on `c68f47161`. On `90242ec4f` they ran beside the campaigns, and then beside `.ci/run` and the scripts, at a load of 100 to 180 on 32 cores. Four that failed there are mended ([431](bugs/a-long-header-is-closed-without-its-answer.md), [retries](bugs/a-failed-stages-retries-are-not-counted.md), [shards and ports](test-shards.md#the-long-tests)). One is left:
 
-- `KilledUpgradeIT.aCrawlOnHdfs` reached the runner's limit of 40 minutes after six of its eight formats. The other two passed apart, on `33104ebef`.
-- A server of `PlantedBugsIT.repairsThatCutCorners` ended at its start, and its log is gone. Another test may have taken its port. The case passed in a network of its own.
-- `SparkRunnerTest.aFailureByCircumstanceArrivesWithItsCodeAfterRetries` counted no retry. By reading, `counts` waits for Spark's events only of jobs that have succeeded, so a failed one's may lag.
-- `RequestHeadersTest.aLongFieldIsRefusedBeforeItEnds` saw its connection closed without an answer. That is not traced.
 - The script `an-executor-on-a-lost-kubernetes-node-is-never-replaced` had a new pod, but no new worker within its 75 s.
 
 ## Unexplained
