@@ -12,7 +12,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: a takeover that is killed just before its hand-over, and repeated with another `--salvage` folder, leaves two folders whose steps count as final, with different ids.
 - Read: if a batch log's deleted last entry was a rollback, a salvage may leave a source unpaused.
 - Seen: if the lost last entry's batch was published, a salvage's step may name one batch more than there were.
-- Read: a Debezium field whose deployment waits at the upgrade is not held if no saved schema has exactly the live job's fields. Nor is it if that job cannot be loaded, and the source reads before any `deploy` or `run`.
 
 ## Limits of the newer parts
 

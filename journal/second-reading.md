@@ -51,7 +51,7 @@ Another independent reader went through the second reader's own edits, and the t
 
 - `ParallelismTest` had not regained the full run beside a worker that is away. It has now.
 - `RepairCommandTest` had lost the fetch of version entries that were given up. It is back.
-- `KafkaSourceIT` asserts that a replay after an undone tombstone stops, but not what one with `--confirm missing` does. That remains so.
+- `KafkaSourceIT` asserts that a replay after an undone tombstone stops, but not what one with `--confirm missing` does. It does now. That replay used to go on, and now stops too, since no consent covers [a tombstone that is shown to be missed](kafka-tombstones.md). The test asserts that it changes nothing, and that the reload then gives the rows that the replay used to give.
 
 ## Still weaker than it looks
 

@@ -21,7 +21,7 @@ A trial of that fix found two ways round it, since the source still trusted its 
 
 Another trial deployed the field before a source of 0.4.0 had read under this release. Its position named no version, so nothing was held. The schemas now keep the version that each input had when this release first changed it, and that stands in, for the hold and for the source's stop. Version 0 would stop every store that ever gained a field, and the live job's fields move with a cutover. Such a position does not say what its topic has, so it holds unless the source has `format=records`.
 
-A third trial, with real Debezium, upgraded while a deployment of 0.4.0 still waited. The inherited version had that job's new field already, so it went live with nulls. Now each commit of a waiting deployment lowers that version to the live job's, which it takes from the recorded formats, since that job may not load. A source that reads before any such commit works out the same. To ask only at the hold would not last: after an approval or a rollback, the live job has the field. If 0.4.0's source did fill the waiting job's field, that costs one needless reload.
+A third trial, with real Debezium, upgraded while a deployment of 0.4.0 still waited. The inherited version had that job's new field already, so it went live with nulls. Now each commit of a waiting deployment lowers that version to the live job's, which it takes from the recorded formats, since that job may not load. A source that reads before any such commit [makes one](a-field-that-waited-at-the-upgrade-still-went-live-unfilled.md). To ask only at the hold would not last: after an approval or a rollback, the live job has the field. If 0.4.0's source did fill the waiting job's field, that costs one needless reload.
 
 **Test.** In `KafkaSourceIT`, `aFieldThatCameBeforeAnUpgradedSourcesFirstReadWaitsForTheReload` and `aFieldWhoseDeploymentWaitsAtTheUpgradeWaitsForTheReload` show those two, and `noRestoreOrSalvagePublishesAnUnfilledField` found no way round the hold. The first fix has `noCutoverPublishesAFieldThatATablesEarlierEventsDidNotFill`, `aReloadThatNoLongerCountsFillsNoField`, `aJobThatIsLiveAtOnceWaitsForTheReloadToo` and `aRemovedSourcesFieldsStayEmptyAfterOneApproval`. A script in `qa/defects/sources` kills a server during the hold.
 

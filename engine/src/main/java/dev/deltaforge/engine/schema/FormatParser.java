@@ -5,6 +5,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Reads an {@link InputFormat} back. Until an input's schema first changes, that text is all that
@@ -27,6 +28,15 @@ final class FormatParser {
       }
     }
     throw parser.unreadable();
+  }
+
+  /** Returns nothing if the text is empty, or cannot be read back. */
+  static Optional<InputSchema> tryParse(String format) {
+    try {
+      return Optional.of(parse(format));
+    } catch (DeltaForgeException e) {
+      return Optional.empty();
+    }
   }
 
   private Shape shape() {

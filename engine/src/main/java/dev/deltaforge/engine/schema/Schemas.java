@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -92,21 +93,47 @@ public record Schemas(
    *
    * @param live the {@link InputFormat} of each input of the job that is live
    */
-  public Schemas inheritingOnly(Map<String, String> live) {
+  private Schemas inheritingOnly(Map<String, String> live) {
     Map<String, Integer> first = new TreeMap<>(inherited);
     changed.forEach(
         (input, schema) -> {
           int last = inheritedBy(input);
-          // A retired version may have had another key, so only the fields are compared.
+          if (last <= 0) {
+            return;
+          }
           String format = live.getOrDefault(input, "");
-          IntStream.rangeClosed(0, last)
-              .filter(it -> format.startsWith(InputFormat.describe(schema.versions().get(it))))
-              .max()
-              .stream()
-              .filter(it -> it < last && schema.hadAllFieldsOf(last, schema.versions().get(it)))
-              .forEach(it -> first.put(input, it));
+          // A retired version may have had another key, so only the fields are compared.
+          lastVersion(schema, last, it -> format.startsWith(InputFormat.describe(it)))
+              .filter(it -> schema.hadAllFieldsOf(last, schema.versions().get(it)))
+              .or(() -> lastWithoutNewFields(schema, last, format))
+              .filter(it -> it < last)
+              .ifPresent(it -> first.put(input, it));
         });
     return new Schemas(changed, first);
+  }
+
+  /**
+   * For a live job that has no version of its own, as when the waiting one undoes its drop. The
+   * fields of the first version count too, since no record lacks those that are still kept.
+   */
+  private static Optional<Integer> lastWithoutNewFields(InputSchema schema, int last, String live) {
+    Shape first =
+        schema.versions().get(IntStream.range(0, last).filter(schema::has).min().orElse(last));
+    Shape old =
+        FormatParser.tryParse(live)
+            .map(it -> SchemaEvolution.forBoth(first, it.current()))
+            .orElse(first);
+    return SchemaEvolution.hasAllFields(old, schema.deployed())
+        ? Optional.empty()
+        : lastVersion(schema, last, it -> SchemaEvolution.hasAllFields(old, it));
+  }
+
+  private static Optional<Integer> lastVersion(
+      InputSchema schema, int upTo, Predicate<Shape.Struct> fits) {
+    return IntStream.rangeClosed(0, upTo)
+        .filter(it -> fits.test(schema.versions().get(it)))
+        .boxed()
+        .max(Integer::compare);
   }
 
   /** As the other {@code inheritingOnly}, for saved schemas. */

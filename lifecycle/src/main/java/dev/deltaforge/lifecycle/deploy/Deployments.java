@@ -76,7 +76,14 @@ public record Deployments(Store store) {
         newest
             .filter(it -> phaseOf(it) == Phase.BUILDING)
             .ifPresent(it -> Jobs.checkNotAway(store, it));
-        return newest.map(Deployments.this::publisher).orElseGet(other);
+        JobCode job = newest.map(Deployments.this::publisher).orElseGet(other);
+        // It replaces a lost job without a build, and its hold for a source needs `inheriting`.
+        if (newest
+            .filter(it -> phaseOf(it) == Phase.BUILDING && it.isDeploymentOf(job.identity()))
+            .isPresent()) {
+          settle();
+        }
+        return job;
       }
 
       @Override

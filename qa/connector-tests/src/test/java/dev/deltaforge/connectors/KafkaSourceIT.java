@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
@@ -251,8 +252,10 @@ class KafkaSourceIT {
     assertThat(published()).isEqualTo("a=1 b=2");
   }
 
-  @Test
-  void anUndoneTombstoneThatHasGoneSinceNeedsTheOperatorsWordOnce() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUndoneTombstoneThatHasGoneSinceNeedsTheOperatorsWordOnce(boolean replaysWithConsent)
+      throws Exception {
     library.publish("loaded", "1");
     followCompacted(604800000);
     declareRetention(604800000);
@@ -271,6 +274,17 @@ class KafkaSourceIT {
     library.store.rollBack("undo", version, true);
 
     assertThatThrownBy(() -> synced(Resume.REPLAY)).hasMessageContaining("tombstones of 1 keys");
+    if (replaysWithConsent) {
+      long accepted = library.store.accepted();
+      var position = library.store.sources().of("in");
+      for (Consent[] given : new Consent[][] {{MISSING}, {MISSING, OVERWRITE}}) {
+        assertThatThrownBy(() -> synced(Resume.REPLAY, given))
+            .hasMessageContainingAll("tombstones of 1 keys", "--reload");
+      }
+      assertThat(library.store.accepted()).isEqualTo(accepted);
+      assertThat(library.store.sources().of("in")).isEqualTo(position);
+      assertThat(published()).isEqualTo("gone=1 loaded=1");
+    }
     reloadAsksAboutKeys();
     assertThat(synced(Resume.RELOAD, MISSING, OVERWRITE)).isEqualTo("a=1 gone=1 loaded=1");
     overwriteUntilCompacted(0, "a", book("a", "2"));
@@ -793,6 +807,55 @@ class KafkaSourceIT {
         "String id, java.util.Optional<Long> size, java.util.Optional<String> text");
     leaveSchemasOfAnEarlierRelease();
     if (readsFirst) {
+      stops("[text]");
+    }
+    heldCutover();
+    stops("[text]");
+
+    synced(Resume.RELOAD, OVERWRITE);
+    cutOver();
+    assertThat(published()).isEqualTo("a=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWaitingFieldWaitsForTheReloadIfTheLiveJobNoLongerLinks(boolean readsFirst)
+      throws Exception {
+    leaveATableOfAnEarlierRelease();
+    library.deployBooksOf(
+        "String id, java.util.Optional<Long> size, java.util.Optional<String> text");
+    leaveSchemasOfAnEarlierRelease();
+    library.unlinkEarlierJob();
+    if (readsFirst) {
+      stops("[text]");
+    }
+    assertThatThrownBy(this::published).hasMessageContaining("source 'in'");
+
+    assertThat(synced(Resume.RELOAD, OVERWRITE)).isEqualTo("a=1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void onlyANewFieldWaitsForTheReloadIfNoSchemaIsJustTheLiveJobs(boolean isNew, boolean readsFirst)
+      throws Exception {
+    String old = ", java.util.Optional<Long> old";
+    String size = ", java.util.Optional<Long> size";
+    leaveATableOfAnEarlierRelease(old, ", \"old\": 1");
+    library.deployBooksOf("String id" + size);
+    cutOver();
+    // No batch has come since the drop, so it can be undone.
+    library.deployBooksOf(
+        "String id" + old + size + (isNew ? ", java.util.Optional<String> text" : ""));
+    leaveSchemasOfAnEarlierRelease();
+    forgetTheLiveJobsSchema();
+    if (!isNew) {
+      if (readsFirst) {
+        library.syncSource("in", null);
+      }
+      assertThat(cutOver().mode()).isNotEqualTo(Mode.NONE);
+      assertThat(synced(Resume.NONE)).isEqualTo("a=");
+      return;
+    } else if (readsFirst) {
       stops("[text]");
     }
     heldCutover();
@@ -1503,12 +1566,17 @@ class KafkaSourceIT {
 
   /** Its input has gained the field {@code size} under that release. */
   private void leaveATableOfAnEarlierRelease() throws Exception {
-    library.deployBooksOf("String id");
+    leaveATableOfAnEarlierRelease("", "");
+  }
+
+  /** The table has had this field and its column from the start. */
+  private void leaveATableOfAnEarlierRelease(String field, String column) throws Exception {
+    library.deployBooksOf("String id" + field);
     library.publish("a", "1");
-    library.deployBooksOf("String id, java.util.Optional<Long> size");
+    library.deployBooksOf("String id%s, java.util.Optional<Long> size".formatted(field));
     cutOver();
     add(Map.of("format", "debezium"));
-    send(0, "a", INSERT.formatted("{\"id\": \"a\", \"size\": 1, \"text\": \"1\"}"));
+    send(0, "a", INSERT.formatted("{\"id\": \"a\", \"size\": 1, \"text\": \"1\"" + column + "}"));
     leavePositionAfterOneMessage(
         Map.of("caught_up", "" + System.currentTimeMillis(), "retention_ms", "86400000"));
     published();
@@ -1520,6 +1588,16 @@ class KafkaSourceIT {
         saved ->
             saved.map(
                 it -> Json.WIRE.write(Json.WIRE.read(it, ObjectNode.class).retain("changed"))));
+  }
+
+  /** An earlier release gave no version to a live job whose drop was being undone. */
+  private void forgetTheLiveJobsSchema() {
+    ObjectNode all = Json.WIRE.read(library.store.schemas().orElseThrow(), ObjectNode.class);
+    ArrayNode retired = (ArrayNode) all.at("/changed/books/usage/retired");
+    int noted = retired.remove(retired.size() - 1).asInt();
+    assertThat(((ArrayNode) all.at("/changed/books/versions")).remove(noted).toString())
+        .doesNotContain("\"old\"");
+    library.store.updateSchemas(saved -> Optional.of(Json.WIRE.write(all)));
   }
 
   /** Format 6 had no notes. */

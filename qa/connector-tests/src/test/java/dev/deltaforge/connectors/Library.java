@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.input.Input;
@@ -16,6 +17,7 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.faults.product.Shell;
 import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.protocol.ConnectorSpec;
@@ -107,6 +109,9 @@ final class Library implements AutoCloseable {
         public class Books implements Job {
           record Book(%s) {}
           public void define(Pipeline it) {
+            if (java.util.Locale.getDefault().getLanguage().equals("la")) {
+              throw new NoClassDefFoundError("Gone");
+            }
             it.output("books", it.input(Input.of("books", Book.class, "id")), "id");
           }
         }""";
@@ -115,6 +120,13 @@ final class Library implements AutoCloseable {
     Shell.run("javac", "-cp", "../../api/target/classes", "-d", classes, source);
     Shell.run("jar", "cfM", jar, "-C", classes, ".");
     job = Jobs.deploy(store, "Books", List.of(jar));
+  }
+
+  /** The job before the last of {@link #deployBooksOf} no longer links, as after an upgrade. */
+  void unlinkEarlierJob() {
+    ObjectNode record = WIRE.read(store.deployment().orElseThrow(), ObjectNode.class);
+    ((ObjectNode) record.at("/rollout/earlier/0/region")).put("locale", "la");
+    store.deploy(WIRE.write(record));
   }
 
   /** Takes ids, each followed by its text, or by null to delete it. */
@@ -161,7 +173,13 @@ final class Library implements AutoCloseable {
                 store,
                 Map.of(
                     ConnectorSpec.Kind.SOURCE,
-                    new Sources(store, () -> job, () -> ingest, Optional::empty, location -> null)),
+                    new Sources(
+                        store,
+                        () -> job,
+                        () -> ingest,
+                        Optional::empty,
+                        location -> null,
+                        new Deployments(store)::settle)),
                 environment(password))) {
       connectors.sync(
           ConnectorSpec.Kind.SOURCE, source, SyncRequest.of(Resume.NONE), Revisions.ALL_SEEN);

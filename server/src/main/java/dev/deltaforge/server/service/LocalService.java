@@ -129,7 +129,12 @@ public class LocalService implements Service {
 
     var sources =
         new Sources(
-            store, job, this::ingestOfSources, this::parsingWorkers, LocalService::ofUpstream);
+            store,
+            job,
+            this::ingestOfSources,
+            this::parsingWorkers,
+            LocalService::ofUpstream,
+            deployments::settle);
     connectors =
         new Connectors(
             store,

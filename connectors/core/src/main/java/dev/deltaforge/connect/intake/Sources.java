@@ -27,13 +27,15 @@ import java.util.function.Supplier;
  * @param ingest returns what accepts batches. It outlasts them, since it remembers unchanged lines
  * @param workers returns what parses files at URLs, unless this process should
  * @param stores opens the store at a location, for one of its tables
+ * @param settle brings the saved schemas up to date with a deployment that waits
  */
 public record Sources(
     Store store,
     Supplier<JobCode> job,
     Supplier<Ingest> ingest,
     Supplier<Optional<Runner>> workers,
-    Function<String, Service> stores)
+    Function<String, Service> stores,
+    Runnable settle)
     implements Connector.Factory {
   /** The option that does what {@code submit --skip-revisits} does. */
   static final String SKIP_REVISITS = "skip_revisits";

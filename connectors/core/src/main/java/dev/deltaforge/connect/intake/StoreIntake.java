@@ -9,7 +9,6 @@ import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.connect.source.SourceProvider;
-import dev.deltaforge.engine.schema.InputFormat;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.task.Runner;
@@ -202,11 +201,12 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   @Override
   public Optional<Integer> inheritedSchemaAt(Map<String, String> position) {
+    if (!SourcePoint.precedesFilledSchema(position)) {
+      return Optional.empty();
+    }
     // This read may come before any process has looked at the waiting deployment.
-    Map<String, String> live = Map.of(input.name(), InputFormat.of(input));
-    return SourcePoint.precedesFilledSchema(position)
-        ? Optional.of(Schemas.in(store).inheritingOnly(live).inheritedBy(input.name()))
-        : Optional.empty();
+    sources.settle().run();
+    return Optional.of(Schemas.in(store).inheritedBy(input.name()));
   }
 
   @Override

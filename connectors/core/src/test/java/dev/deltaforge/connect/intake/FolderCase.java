@@ -172,7 +172,8 @@ abstract class FolderCase {
   private void withConnectors(Function<Connectors, ConnectorStatus> work) {
     try (Store opened = Store.open(storageOfSources());
         Ingest ingest = new Ingest(opened, driver.job(), 1)) {
-      var sources = new Sources(opened, driver::job, () -> ingest, Optional::empty, url -> null);
+      var sources =
+          new Sources(opened, driver::job, () -> ingest, Optional::empty, url -> null, () -> {});
       try (var connectors = new Connectors(opened, Map.of(SOURCE, sources), name -> null)) {
         var unused = work.apply(connectors);
       }
