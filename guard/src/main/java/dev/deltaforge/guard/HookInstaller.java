@@ -68,7 +68,7 @@ final class HookInstaller {
     } catch (ReflectiveOperationException e) {
       throw cannotGuard(e, SUPPORTED);
     }
-    for (String option : options) {
+    for (String option : options == null ? new String[0] : options) {
       if (option.startsWith("-XX:SharedArchiveFile=") || option.startsWith("-XX:AOTCache=")) {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE,

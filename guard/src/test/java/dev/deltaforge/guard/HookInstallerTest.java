@@ -23,6 +23,11 @@ class HookInstallerTest {
   }
 
   @Test
+  void aJvmWithoutOptionsIsGuarded(@TempDir Path folder) throws IOException, InterruptedException {
+    assertThat(install(folder.resolve("log"))).isZero();
+  }
+
+  @Test
   void aJvmWithAnArchiveOfClassesIsRefused(@TempDir Path folder)
       throws IOException, InterruptedException {
     String option = "-XX:SharedArchiveFile=" + folder.resolve("classes.jsa");
