@@ -10,7 +10,9 @@ Our clients send it with a retry. The campaign's client does not, and it never s
 **Fix.** The process that accepts batches already keeps a batch's lines whole after it has refused its noise. It now does so too after a try whose reader has failed or, on a lone server, has died (`Acceptor.fail`).
 To give the campaign's client the header would have passed as well, and left any other plain client stuck.
 
-**What stays.** That memory is each server's own, so servers without a leader each fail once. An ingest process that dies cannot tell of it, so a record that kills those still needs the header.
+At first the acceptor looked the batch's id up among the uploads under way, which it forgets after a minute. An independent trial of the clients showed that an upload of 55 s still got 503 each time. The reader now names the batch (`UploadsTest.aTryThatFailsAfterItWasGivenUpStillKeepsTheNextOneWhole`).
+
+**What stays.** A repeat must have the same id. That memory is each server's own, so servers without a leader each fail once. An ingest process that dies cannot tell of it, so a record that kills those still needs the header.
 
 **Test.** `NoiseTest.aPlainRepeatGetsPastSuchACallToo`, and `NoisyPagesIT.aPlainRepeatBringsInAPageOnWhichTheFunctionDoesNotReturn`.
 

@@ -74,5 +74,5 @@ public interface Acceptor {
    * As {@link #end}, for an upload that could not be read through no fault of its sender. The
    * input's function may be the cause, so the batch's next try keeps its lines whole.
    */
-  void fail(UploadContext outlook);
+  void fail(String id, UploadContext outlook);
 }

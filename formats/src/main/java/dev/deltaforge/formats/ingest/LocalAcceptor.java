@@ -117,9 +117,8 @@ public final class LocalAcceptor implements Acceptor {
   }
 
   @Override
-  public void fail(UploadContext outlook) {
-    Optional.ofNullable(underWay.get(outlook.upload()))
-        .ifPresent(it -> ingest.guards().removals().noteRefusal(it.batchId));
+  public void fail(String id, UploadContext outlook) {
+    ingest.guards().removals().noteRefusal(id);
     end(outlook);
   }
 

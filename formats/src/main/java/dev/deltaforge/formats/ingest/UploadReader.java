@@ -137,7 +137,7 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads 
                     all -> work.apply(all.shares().get(0)));
           } catch (DeltaForgeException e) {
             if (e.code() == ErrorCode.UNAVAILABLE) {
-              acceptor.fail(ticket.outlook());
+              acceptor.fail(submission.id(), ticket.outlook());
             }
             boolean isNoVerdict =
                 BatchAttempt.isRefusal(e)

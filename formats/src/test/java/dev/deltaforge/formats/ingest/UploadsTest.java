@@ -87,6 +87,19 @@ class UploadsTest extends SiteTest {
   }
 
   @Test
+  void aTryThatFailsAfterItWasGivenUpStillKeepsTheNextOneWhole() {
+    var acceptor = new LocalAcceptor(site.ingest, change -> {});
+    var outlook = acceptor.begin("long").outlook();
+    // As when its minute has passed.
+    acceptor.end(outlook);
+
+    acceptor.fail("long", outlook);
+
+    assertThat(acceptor.begin("long").outlook().wholeLines()).isNotEmpty();
+    assertThat(acceptor.begin("another").outlook().wholeLines()).isEmpty();
+  }
+
+  @Test
   void anUploadedExportThatLeftOutRecordsIsNoSnapshotUnlessConfirmed() throws IOException {
     ObjectMapper json = new ObjectMapper();
     String name = "v1-00000-0123abcd-without-quarantined.jsonl";

@@ -113,7 +113,7 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
           if (begun != null
               && failure instanceof DeltaForgeException own
               && own.code() == ErrorCode.UNAVAILABLE) {
-            acceptor.fail(begun);
+            acceptor.fail(upload.batch().id(), begun);
           }
           throw failure;
         } catch (InterruptedException e) {

@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -51,6 +50,8 @@ final class RemoteAcceptor implements Acceptor {
   private record Begin(String id, String generation) {}
 
   private record Accept(Handover upload, String generation) {}
+
+  private record Fail(String id, UploadContext outlook) {}
 
   private record Staged(JointBatch batch, List<List<StagedBatch>> files) {}
 
@@ -103,16 +104,16 @@ final class RemoteAcceptor implements Acceptor {
         });
     peers.serve(ACCEPT_STAGED, Staged.class, staged -> acceptor.accept(staged.batch, staged.files));
     peers.serve(REFUSE, Refusal.class, refusal -> acceptor.refuse(refusal).orElse(null));
-    serveNotice(peers, END, acceptor::end);
-    serveNotice(peers, FAIL, acceptor::fail);
+    serveNotice(peers, END, UploadContext.class, acceptor::end);
+    serveNotice(peers, FAIL, Fail.class, call -> acceptor.fail(call.id, call.outlook));
   }
 
-  private static void serveNotice(Peers peers, String route, Consumer<UploadContext> take) {
+  private static <T> void serveNotice(Peers peers, String route, Class<T> type, Consumer<T> take) {
     peers.serve(
         route,
-        UploadContext.class,
-        outlook -> {
-          take.accept(outlook);
+        type,
+        call -> {
+          take.accept(call);
           return null;
         });
   }
@@ -189,20 +190,20 @@ final class RemoteAcceptor implements Acceptor {
 
   @Override
   public void end(UploadContext outlook) {
-    tell(outlook, END, Acceptor::end);
+    tell(outlook, END, outlook, here -> here.end(outlook));
   }
 
   @Override
-  public void fail(UploadContext outlook) {
-    tell(outlook, FAIL, Acceptor::fail);
+  public void fail(String id, UploadContext outlook) {
+    tell(outlook, FAIL, new Fail(id, outlook), here -> here.fail(id, outlook));
   }
 
-  private void tell(UploadContext outlook, String route, BiConsumer<Acceptor, UploadContext> here) {
+  private void tell(UploadContext outlook, String route, Object call, Consumer<Acceptor> here) {
     String url = begunAt.remove(outlook.upload());
     if (HERE.equals(url)) {
-      here.accept(own.orElseThrow(), outlook);
+      here.accept(own.orElseThrow());
     } else if (url != null && !calls.isSilent(url)) {
-      var unused = peers.call(url, route, WIRE.write(outlook));
+      var unused = peers.call(url, route, WIRE.write(call));
     }
   }
 

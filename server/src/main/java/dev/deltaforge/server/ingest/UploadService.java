@@ -118,7 +118,7 @@ public final class UploadService implements BiConsumer<Link, Link.Question> {
 
     /** The server sees the failure, also if it is this process's death. */
     @Override
-    public void fail(UploadContext outlook) {}
+    public void fail(String id, UploadContext outlook) {}
 
     @Override
     public void count(int change) {
