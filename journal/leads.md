@@ -9,9 +9,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap. A worker held under runs and uploads together, but a server that also has long pages and Kafka sources has not been tried.
 - Read: the launcher probes once a second, so an ingest process that dies just after the leader has listed it still counts toward giving up.
-- Read: a takeover that is killed just before its hand-over, and repeated with another `--salvage` folder, leaves two folders whose steps count as final, with different ids.
-- Read: if a batch log's deleted last entry was a rollback, a salvage may leave a source unpaused.
-- Seen: if the lost last entry's batch was published, a salvage's step may name one batch more than there were.
 
 ## Limits of the newer parts
 

@@ -3,10 +3,18 @@ package dev.deltaforge.cli;
 import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import dev.deltaforge.lifecycle.restore.Restore;
+import dev.deltaforge.lifecycle.restore.Takeover;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.faults.Intercepted;
+import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +26,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -218,6 +227,22 @@ class SalvageStepsTest extends SourceCase {
   }
 
   @Test
+  void soTheyDoIfThatVersionIsDamaged() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    long seen = json("run", store, "--mode=full").get("version").asLong();
+    loseNewestVersion();
+
+    follow(salvageSteps(), task -> {});
+
+    assertThat(json("status", restored).get("version").asLong()).isGreaterThan(seen);
+  }
+
+  private void loseNewestVersion() throws IOException {
+    Files.write(lastEntryOf("logs/versions/0"), new byte[0]);
+  }
+
+  @Test
   void aQuarantineOfAnEarlierRevisionSparesTheCorrection() throws IOException {
     take("1.jsonl", "a=1 b=1");
     json("backup", store, backup);
@@ -278,6 +303,39 @@ class SalvageStepsTest extends SourceCase {
     salvageAHeldBatch(hasSource);
 
     run("run", restored).failed(1, "would shrink");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void norIsItIfTheNewestVersionIsDamaged(boolean wasHeld, boolean hasRecords) throws IOException {
+    Path checked = folder.resolve("checked.jar");
+    Jars.checkedSizes(checked, Shop.PLAIN);
+    json("deploy", store, "--jar", checked);
+    take("1.jsonl", "a=1 b=1");
+    json("backup", store, backup);
+    if (hasRecords) {
+      publish(store, "a=2");
+    }
+    Path more = file("c=1 d=1");
+    json("submit", store, more, "--id=more");
+    json("run", store);
+    json("submit", store, deletes("cd"));
+    if (wasHeld) {
+      run("run", store).failed(1, "would shrink");
+    }
+    loseNewestVersion();
+    JsonNode steps = salvageSteps();
+
+    ((ArrayNode) steps).remove(steps.size() - 1);
+    follow(
+        steps,
+        task -> {
+          if (task.startsWith("Send 'more'")) {
+            json("submit", restored, more, "--id=more");
+          }
+        });
+
+    run("run", restored).failed(1, "would shrink from 4 rows to 2");
   }
 
   @Test
@@ -474,6 +532,68 @@ class SalvageStepsTest extends SourceCase {
     assertThat(published(restored)).isEqualTo("a=1 b=5");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aRollbackThatOnlyAVersionStillHasPausesItsSource(boolean isDeleted, boolean undoesBackup)
+      throws IOException {
+    take("1.jsonl", "a=1");
+    if (!undoesBackup) {
+      json("backup", store, backup);
+    }
+    take("2.jsonl", "b=1");
+    if (undoesBackup) {
+      json("backup", store, backup);
+    }
+    json("rollback", store, "--to", 1);
+    json("run", store);
+    if (isDeleted) {
+      loseLastEntryAndItsWitness();
+    } else {
+      Files.write(lastEntry(), new byte[0]);
+    }
+
+    follow(salvageStepsWithoutSeal(), task -> {});
+
+    assertThat(published(restored)).isEqualTo("a=1");
+    sync(restored).failed(2, "paused");
+    assertThat(synced(restored, "--replay", OVERWRITE)).isEqualTo("a=1 b=1");
+  }
+
+  @Test
+  void oneThatWasAnsweredBeforeTheLogsEndDoesNot() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    take("2.jsonl", "b=1");
+    json("rollback", store, "--to", 1);
+    synced(store, "--skip");
+    publish(store, "c=1");
+    loseLastEntryAndItsWitness();
+
+    follow(salvageSteps(), task -> {});
+
+    assertThat(synced(restored)).isEqualTo("a=1 c=1");
+  }
+
+  @Test
+  void noStepClaimsABatchThatALostLastEntryOnlyMayHaveHad() throws IOException {
+    json("backup", store, backup);
+    publish(store, "a=1");
+    Files.write(lastEntry(), new byte[0]);
+
+    assertThat(follow(salvageStepsWithoutSeal(), task -> {}))
+        .filteredOn(it -> it.contains("batch 2"))
+        .singleElement()
+        .asString()
+        .contains("if a receipt had");
+  }
+
+  private JsonNode salvageStepsWithoutSeal() {
+    Path out = folder.resolve("out");
+    JsonNode report = json("restore", backup, restored, "--catch-up-from", store, "--salvage", out);
+    json("restore", backup, restored, "--no-catch-up");
+    return report.at("/resend/steps");
+  }
+
   @Test
   void aStepAsksForWhatOnlyADamagedVersionMayHaveHad() throws IOException {
     take("1.jsonl", "a=1");
@@ -546,6 +666,44 @@ class SalvageStepsTest extends SourceCase {
         .failed(2, "by a salvage");
     run("restore", backup, restored, "--catch-up-from", store, "--take-over")
         .failed(2, "by a salvage", "resend.json");
+  }
+
+  @Test
+  void aFolderOfATakeoverThatWasCutShortIsNotFinal() throws IOException {
+    correctAFile();
+    json("submit", store, file("lost=1"));
+    loseUploads();
+    Path early = folder.resolve("early");
+    var disk = new LocalStorage(store);
+    InvocationHandler endingAtHandOver =
+        (proxy, method, arguments) -> {
+          if (Files.exists(restored.resolve("logs/no-catch-up"))) {
+            throw new IllegalStateException("killed");
+          }
+          try {
+            return method.invoke(disk, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    assertThatThrownBy(
+            () -> {
+              try (Store old = Store.open(Intercepted.storage(endingAtHandOver));
+                  Store copy = Store.openToCopy(new LocalStorage(backup))) {
+                new Takeover(new Restore(copy, restored.toString()), old).runOrSalvage(early);
+              }
+            })
+        .hasStackTraceContaining("killed");
+    JsonNode steps = salvageSteps();
+    follow(steps, task -> {});
+    json("clean", restored, "--keep", 1, "--keep-for", 0);
+
+    run("restore", backup, restored, "--catch-up-from", store, "--take-over", "--salvage", early)
+        .failed(2, "by a salvage");
+    assertThat(salvageSteps()).isEqualTo(steps);
+    Files.delete(restored.resolve("salvaged-steps"));
+    run("restore", backup, restored, "--catch-up-from", store, "--take-over", "--salvage", early)
+        .failed(2, "by a salvage");
   }
 
   enum ItsVersion {
@@ -724,7 +882,11 @@ class SalvageStepsTest extends SourceCase {
   }
 
   private Path lastEntry() throws IOException {
-    return Folders.files(store.resolve("logs/batches/0")).stream()
+    return lastEntryOf("logs/batches/0");
+  }
+
+  private Path lastEntryOf(String epoch) throws IOException {
+    return Folders.files(store.resolve(epoch)).stream()
         .filter(it -> !it.getFileName().toString().startsWith("."))
         .max(Comparator.comparing(it -> Integer.parseInt(it.getFileName().toString())))
         .orElseThrow();

@@ -62,12 +62,16 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
    * Has the losses that add up in an old store's state go on doing so in the restored store.
    *
    * @param published that store's newest tables, whose sizes no note has yet
+   * @param held as {@link Holds#sizesJudgedAfter}, if those tables are lost
    */
-  public static void salvage(State old, List<Table> published, Store restored) {
-    Map<String, Long> largest = new HashMap<>();
+  public static void salvage(
+      State old, List<Table> published, Map<String, Long> held, Store restored) {
+    Map<String, Long> largest = new HashMap<>(held);
     PASSED
         .readFrom(old)
-        .ifPresent(it -> it.sizes.forEach((name, sizes) -> largest.put(name, sizes.largest())));
+        .ifPresent(
+            it ->
+                it.sizes.forEach((name, sizes) -> largest.merge(name, sizes.largest(), Math::max)));
     for (Table table : published) {
       largest.computeIfPresent(table.name(), (name, rows) -> Math.max(rows, table.digest().rows()));
     }

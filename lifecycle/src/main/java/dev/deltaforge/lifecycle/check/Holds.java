@@ -112,6 +112,20 @@ public record Holds(Store store) {
   }
 
   /**
+   * Returns, by table, the sizes by which runs were held that were to follow a later version than
+   * {@code version}, with batches beyond {@code inputVersion}. That later version need not be read.
+   */
+  public Map<String, Long> sizesJudgedAfter(long version, long inputVersion) {
+    Map<String, Long> sizes = new LinkedHashMap<>();
+    parse(store.knownHolds()).stream()
+        .filter(it -> it.isOf(null) && it.base > version && it.hold.inputVersion() > inputVersion)
+        .flatMap(it -> it.hold.checks().stream())
+        .filter(it -> it.largest() != null)
+        .forEach(it -> sizes.merge(it.table(), it.largest(), Math::max));
+    return sizes;
+  }
+
+  /**
    * Approves an open hold. To approve one again changes nothing, even once it is published.
    *
    * @param building as for {@link #current}

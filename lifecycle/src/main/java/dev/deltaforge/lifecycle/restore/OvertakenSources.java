@@ -153,7 +153,11 @@ record OvertakenSources(
       end(name, base, steps);
       return;
     }
-    move(name, base.pausedAt(retakesAll ? reflected(name) : before(name, since.get(0))), earlier);
+    SourcePoint from = retakesAll ? reflected(name) : before(name, since.get(0));
+    // A rollback may have gone back further than the backup.
+    boolean isPausedEarlier =
+        retakesAll && base.paused() != null && base.paused().step() < from.step();
+    move(name, isPausedEarlier ? base : base.pausedAt(from), earlier);
     if (isRemoved(name)) {
       steps.task(
           "The source '%s' has been removed, but some of what it took is lost. To get that, add it again, run `source sync --replay --confirm overwrite`, which may also take what is newer, and remove it."

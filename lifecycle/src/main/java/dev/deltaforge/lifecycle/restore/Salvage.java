@@ -6,12 +6,14 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.Damage;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Usage;
 import dev.deltaforge.formats.export.ReadableLines;
 import dev.deltaforge.formats.export.ReadableRecords;
 import dev.deltaforge.lifecycle.check.Checks;
+import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
 import dev.deltaforge.lifecycle.deploy.Deployments;
@@ -25,9 +27,11 @@ import dev.deltaforge.store.RollbackTarget;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Privacy;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.SourceMove;
+import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
@@ -66,6 +70,9 @@ public record Salvage(Store old, Store restored, Path folder) {
   public static final String REPORT = "resend.json";
 
   private static final String NO_LINES = "end-of-records.jsonl";
+
+  /** In a restored store, tells the folder by which it has taken over. */
+  private static final String TOKEN = "salvaged-steps";
 
   /**
    * What to do again on the restored store.
@@ -118,22 +125,34 @@ public record Salvage(Store old, Store restored, Path folder) {
   /** A state whose inputs are the result of the batches up to a number. */
   private record Base(State state, long upTo) {}
 
-  /** Notes that a folder has the salvage of a sealed store, unlike a rehearsal's. */
+  /**
+   * Notes that a folder has the salvage of a sealed store, unlike a rehearsal's. The folder of a
+   * takeover that was cut short then no longer counts, since its steps have other ids.
+   */
   static void markAsFinal(Path folder, Store restored) {
+    byte[] token = ResendSteps.newId().getBytes(UTF_8);
     try (Storage storage = Storage.at(folder.toString())) {
-      storage.putIfAbsent(markOf(restored), new byte[0]);
+      storage.putIfAbsent(markOf(token), new byte[0]);
     }
+    restored.storage().deleteForReuse(TOKEN);
+    restored.storage().putIfAbsent(TOKEN, EntryFile.encode(0, 0, token, new byte[0]));
   }
 
   /** Returns the report in a folder, if it is that by which this store has taken over. */
   public static Optional<Report> finalReportIn(Path folder, Store restored) throws IOException {
-    return Files.exists(folder.resolve(markOf(restored)))
+    byte[] token;
+    try (EntryFile file = new EntryFile(restored.storage(), TOKEN, 0)) {
+      token = file.summary();
+    } catch (DamagedFileException noTakeoverOrLost) {
+      return Optional.empty();
+    }
+    return Files.exists(folder.resolve(markOf(token)))
         ? Optional.of(Json.WIRE.read(Files.readAllBytes(folder.resolve(REPORT)), Report.class))
         : Optional.empty();
   }
 
-  private static String markOf(Store restored) {
-    return ".for-" + UUID.nameUUIDFromBytes(Json.WIRE.write(restored.identity()));
+  private static String markOf(byte[] token) {
+    return ".for-" + UUID.nameUUIDFromBytes(token);
   }
 
   /** Makes the folder, or throws if it holds anything. */
@@ -174,7 +193,12 @@ public record Salvage(Store old, Store restored, Path folder) {
     receipts.forEach(it -> toSend.put(it.number(), it));
     Optional<Base> base = Damage.unlessDamaged(() -> base(toSend, Long.MAX_VALUE).orElse(null));
     Optional<Version> head = Damage.unlessDamaged(old::head);
-    base.ifPresent(it -> passOnWhatNoBatchBrings(it, head));
+    Map<String, Long> held = head.isPresent() ? Map.of() : sizesOfHoldsAfter(base);
+    if (base.isPresent()) {
+      passOnWhatNoBatchBrings(base.get(), head, held);
+    } else if (!held.isEmpty()) {
+      Checks.salvage(State.EMPTY, List.of(), held, restored);
+    }
     long covered =
         base.filter(it -> writeRecords(it.state, records, steps)).map(Base::upTo).orElse(0L);
     boolean hasUnnamed = unnamed > 0 && restored.accepted() + unnamed > covered;
@@ -205,7 +229,7 @@ public record Salvage(Store old, Store restored, Path folder) {
         new OvertakenSources(
             old,
             restored,
-            positions,
+            withLostRollbacks(positions, receipts),
             records,
             batches,
             covered,
@@ -225,19 +249,31 @@ public record Salvage(Store old, Store restored, Path folder) {
             .toList();
     spendIds(sources.ofProducers(withLostIds(settled, steps)), steps);
     long published = Math.max(covered, head.map(Version::inputVersion).orElse(0L));
-    Long firstPending = batches.higherKey(sources.areDividedAt(published) ? covered : published);
+    // So the checks judge the later batches by the old store's tables, and not by the backup's.
+    Set<Long> afterRuns = new TreeSet<>();
+    if (held.isEmpty() && hasChecks()) {
+      // Nothing says at which batch a damaged version ended.
+      (head.isPresent()
+              ? Stream.of(published)
+              : Stream.concat(
+                  Stream.of(covered), batches.tailMap(covered, false).keySet().stream()))
+          .map(it -> batches.higherKey(sources.areDividedAt(it) ? lastCovered : it))
+          .filter(it -> it != null && (!records.isEmpty() || batches.lowerKey(it) != null))
+          .forEach(afterRuns::add);
+    }
+    if (head.isEmpty() && !afterRuns.isEmpty()) {
+      steps.task(
+          "Runs come between the next batches, since the old store's newest version is damaged. If a check holds any but the last run, approve nothing yet, and go on.");
+    }
     Map<String, Optional<NoisyQuarantines>> noisy = new TreeMap<>();
     for (var numbered : batches.tailMap(covered, false).entrySet()) {
-      if (numbered.getKey().equals(firstPending)
-          && (!records.isEmpty() || batches.lowerKey(firstPending) != null)
-          && hasChecks()) {
-        // So they judge the later batches by the old store's tables, and not by the backup's.
+      if (afterRuns.contains(numbered.getKey())) {
         steps.run(false);
       }
       Lacking batch = numbered.getValue();
       if (toSend.get(numbered.getKey()).holdsOnlyPlace()) {
         steps.task(
-            "Repeat batch %d of the old store, whose id is lost. Its receipt had that input version."
+            "Repeat batch %d of the old store, whose id is lost, if a receipt had that input version."
                 .formatted(numbered.getKey()));
         continue;
       } else if (sources.isLeftToASource(batch)) {
@@ -304,15 +340,49 @@ public record Salvage(Store old, Store restored, Path folder) {
     if (covered <= old.accepted() && !old.history().hasLostLastEntry()) {
       return false;
     }
-    long named =
-        receipts.stream()
-            .filter(it -> !it.holdsOnlyPlace())
-            .mapToLong(Receipt::number)
-            .reduce(restored.accepted(), Math::max);
+    long named = lastNamed(receipts);
     Map<Long, String> ids = idsInVersionsAfter(named);
     return LongStream.rangeClosed(named + 1, covered)
         .mapToObj(ids::get)
         .anyMatch(id -> id == null || id.startsWith(SourceMove.ID_PREFIX));
+  }
+
+  private long lastNamed(List<Receipt> receipts) {
+    return receipts.stream()
+        .filter(it -> !it.holdsOnlyPlace())
+        .mapToLong(Receipt::number)
+        .reduce(restored.accepted(), Math::max);
+  }
+
+  /** A version beyond the log's end still says where a rollback has paused the sources. */
+  private Map<String, SourcePosition> withLostRollbacks(
+      Map<String, SourcePosition> positions, List<Receipt> receipts) {
+    Map<String, SourcePoint> saved =
+        newestReadableVersion()
+            .filter(it -> it.inputVersion() > lastNamed(receipts))
+            .map(SourcePoint::savedIn)
+            .orElse(Map.of());
+    Map<String, SourcePosition> all = new HashMap<>(positions);
+    saved.forEach(
+        (name, point) -> {
+          if (!point.pausedAfter().isEmpty()) {
+            all.computeIfPresent(
+                name, (same, at) -> at.recorded().equals(point) ? at : at.pausedAt(point));
+          }
+        });
+    return all;
+  }
+
+  private Optional<Version> newestReadableVersion() {
+    return Damage.unlessDamaged(() -> old.history().readableVersions().findFirst().orElse(null));
+  }
+
+  /** A hold on a damaged version still has the sizes by which that version's checks went. */
+  private Map<String, Long> sizesOfHoldsAfter(Optional<Base> base) {
+    long readable = newestReadableVersion().map(Version::number).orElse(0L);
+    long upTo = base.map(Base::upTo).orElse(0L);
+    return Damage.unlessDamaged(() -> new Holds(old).sizesJudgedAfter(readable, upTo))
+        .orElse(Map.of());
   }
 
   private Map<Long, String> idsInVersionsAfter(long inputVersion) {
@@ -363,11 +433,11 @@ public record Salvage(Store old, Store restored, Path folder) {
     steps.endOfRecords(input.get(), folder.resolve(NO_LINES), id);
   }
 
-  private void passOnWhatNoBatchBrings(Base base, Optional<Version> head) {
+  private void passOnWhatNoBatchBrings(Base base, Optional<Version> head, Map<String, Long> held) {
     // A base beyond the newest version is that of a pending rollback.
     List<Table> published =
         head.filter(it -> base.upTo <= it.inputVersion()).map(Version::tables).orElse(List.of());
-    Checks.salvage(base.state, published, restored);
+    Checks.salvage(base.state, published, held, restored);
     if (old.partitions() == restored.partitions()) {
       Damage.unlessDamaged(() -> Jobs.current(old))
           .ifPresent(job -> SavedAnswers.salvage(old, base.state, job, restored));
@@ -380,12 +450,12 @@ public record Salvage(Store old, Store restored, Path folder) {
         .anyMatch(it -> !it.isEmpty());
   }
 
-  /** Returns whether readers have seen a later version of the very input that the backup has. */
+  /** Returns whether readers may have seen a later version of the very input of the backup. */
   private boolean needsVersionWithoutBatches() {
     return restored.accepted() == restored.head().inputVersion()
         && Damage.unlessDamaged(old::head)
-            .filter(it -> it.number() > restored.head().number())
-            .isPresent();
+            .map(it -> it.number() > restored.head().number())
+            .orElse(true);
   }
 
   /** A batch is written whole or not at all. Clean-up deletes the files of a published one. */
