@@ -6,11 +6,13 @@
 
 **Cause.** [A run comes before the first pending batch](a-salvage-publishes-a-batch-that-a-check-holds.md), so that the checks know the old store's sizes. Only the damaged version said which batch that is.
 
-**Fix.** A hold on that version has the size by which it was judged. The restored store's first version is judged by that size too, and no run comes between the steps.
-Without such a hold, a run comes before each batch that may have been the first pending one. A check may hold one of those where the old store took several batches together, so a step says to go on then.
+**Fix.** A run comes before each batch that may have been the first pending one. A check may hold one of those where the old store took several batches together, so a step says to go on then.
 
-**What stays.** No run can come between two batches of one source. So if a source's batches lie on both sides of the damaged version's end, and no run had judged the later ones, the checks go by the last readable version's sizes. That is by reading.
+No run can come between two batches of one source. In that case a hold on the damaged version supplies the size by which it was judged, and one run takes all the steps' batches.
+The first try used the hold wherever there was one. But the restored store then has only the backup's version until the hold is approved or a batch corrects it, and a rollback would discard all that was salvaged.
 
-**Test.** `SalvageStepsTest.norIsItIfTheNewestVersionIsDamaged`.
+**What stays.** That price is still paid where a source has several batches after the last readable version. And if no run had judged them, there is no hold, so the checks go by that version's sizes. The second is by reading.
+
+**Test.** `SalvageStepsTest.norIsItIfTheNewestVersionIsDamaged` and `norIfNoRunCanComeBetweenASourcesBatches`.
 
 **Cost.** With checks and a damaged newest version, up to one run for each batch after the last readable version.

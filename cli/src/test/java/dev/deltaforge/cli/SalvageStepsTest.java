@@ -336,6 +336,49 @@ class SalvageStepsTest extends SourceCase {
         });
 
     run("run", restored).failed(1, "would shrink from 4 rows to 2");
+    long version = json("status", restored).get("version").asLong();
+    json("rollback", restored, "--to", version, "--confirm");
+    assertThat(published(restored)).endsWith("b=1 c=1 d=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIfNoRunCanComeBetweenASourcesBatches(boolean hasRecords) throws IOException {
+    Path checked = folder.resolve("checked.jar");
+    Jars.checkedSizes(checked, Shop.PLAIN);
+    json("deploy", store, "--jar", checked);
+    take("1.jsonl", "a=1 b=1");
+    json("backup", store, backup);
+    if (hasRecords) {
+      publish(store, "a=2");
+    }
+    arrive("2.jsonl", "c=1 d=1");
+    sync(store).succeeded();
+    runAndKeepUploads();
+    json("submit", store, deletes("cd"));
+    arrive("3.jsonl", "a=3");
+    sync(store).succeeded();
+    run("run", store).failed(1, "would shrink");
+    loseNewestVersion();
+    JsonNode steps = salvageSteps();
+
+    ((ArrayNode) steps).remove(steps.size() - 1);
+    follow(steps, task -> {});
+
+    run("run", restored).failed(1, "would shrink from 4 rows to 2");
+  }
+
+  /** A server would have left them for its next clean-up. */
+  private void runAndKeepUploads() throws IOException {
+    Map<Path, byte[]> uploads = new HashMap<>();
+    for (Path upload : Folders.files(store.resolve("uploads"))) {
+      uploads.put(upload, Files.readAllBytes(upload));
+    }
+    json("run", store);
+    for (var upload : uploads.entrySet()) {
+      Files.createDirectories(upload.getKey().getParent());
+      Files.write(upload.getKey(), upload.getValue());
+    }
   }
 
   @Test
@@ -391,18 +434,11 @@ class SalvageStepsTest extends SourceCase {
     take("1.jsonl", "a=1 b=1");
     json("backup", store, backup);
     json("submit", store, file("c=1 d=1"));
-    Map<Path, byte[]> uploads = new HashMap<>();
-    for (Path upload : Folders.files(store.resolve("uploads"))) {
-      uploads.put(upload, Files.readAllBytes(upload));
-    }
-    json("run", store);
     if (hasTheirBatch) {
-      // A server would have left them for its next clean-up.
-      for (var upload : uploads.entrySet()) {
-        Files.createDirectories(upload.getKey().getParent());
-        Files.write(upload.getKey(), upload.getValue());
-      }
+      runAndKeepUploads();
       json("submit", store, deletes("ab"));
+    } else {
+      json("run", store);
     }
     Folders.damage(store.resolve("input"));
     JsonNode steps = salvageSteps();

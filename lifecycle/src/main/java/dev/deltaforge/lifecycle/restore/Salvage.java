@@ -193,12 +193,6 @@ public record Salvage(Store old, Store restored, Path folder) {
     receipts.forEach(it -> toSend.put(it.number(), it));
     Optional<Base> base = Damage.unlessDamaged(() -> base(toSend, Long.MAX_VALUE).orElse(null));
     Optional<Version> head = Damage.unlessDamaged(old::head);
-    Map<String, Long> held = head.isPresent() ? Map.of() : sizesOfHoldsAfter(base);
-    if (base.isPresent()) {
-      passOnWhatNoBatchBrings(base.get(), head, held);
-    } else if (!held.isEmpty()) {
-      Checks.salvage(State.EMPTY, List.of(), held, restored);
-    }
     long covered =
         base.filter(it -> writeRecords(it.state, records, steps)).map(Base::upTo).orElse(0L);
     boolean hasUnnamed = unnamed > 0 && restored.accepted() + unnamed > covered;
@@ -249,14 +243,24 @@ public record Salvage(Store old, Store restored, Path folder) {
             .toList();
     spendIds(sources.ofProducers(withLostIds(settled, steps)), steps);
     long published = Math.max(covered, head.map(Version::inputVersion).orElse(0L));
+    // Nothing says at which batch a damaged version ended.
+    List<Long> ends = new ArrayList<>(List.of(published));
+    if (head.isEmpty() && hasChecks()) {
+      ends.addAll(batches.tailMap(covered, false).keySet());
+    }
+    Map<String, Long> held =
+        head.isEmpty() && ends.stream().anyMatch(sources::areDividedAt)
+            ? sizesOfHoldsAfter(base)
+            : Map.of();
+    if (base.isPresent()) {
+      passOnWhatNoBatchBrings(base.get(), head, held);
+    } else if (!held.isEmpty()) {
+      Checks.salvage(State.EMPTY, List.of(), held, restored);
+    }
     // So the checks judge the later batches by the old store's tables, and not by the backup's.
     Set<Long> afterRuns = new TreeSet<>();
     if (held.isEmpty() && hasChecks()) {
-      // Nothing says at which batch a damaged version ended.
-      (head.isPresent()
-              ? Stream.of(published)
-              : Stream.concat(
-                  Stream.of(covered), batches.tailMap(covered, false).keySet().stream()))
+      ends.stream()
           .map(it -> batches.higherKey(sources.areDividedAt(it) ? lastCovered : it))
           .filter(it -> it != null && (!records.isEmpty() || batches.lowerKey(it) != null))
           .forEach(afterRuns::add);
@@ -377,7 +381,7 @@ public record Salvage(Store old, Store restored, Path folder) {
     return Damage.unlessDamaged(() -> old.history().readableVersions().findFirst().orElse(null));
   }
 
-  /** A hold on a damaged version still has the sizes by which that version's checks went. */
+  /** Where no run can restore a damaged version's sizes, a hold on that version still has them. */
   private Map<String, Long> sizesOfHoldsAfter(Optional<Base> base) {
     long readable = newestReadableVersion().map(Version::number).orElse(0L);
     long upTo = base.map(Base::upTo).orElse(0L);
