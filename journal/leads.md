@@ -28,7 +28,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Jobs
 
-- Seen: some sound SQL is still refused: a ranking in a subquery of `HAVING` or of a window's `ORDER BY`, a `HAVING` that is never true, and one deeply nested outer column.
 - Read: on Spark, a speculation's loser that is stopped inside the job's code makes a calling task beside it drop its answers, which are then paid for twice. One answer counts.
 - Read: a class that is being initialized while one call of the JDK [exhausts the heap](hostile-records.md#an-error-that-strikes-another-thread) stays unusable until the server restarts.
 

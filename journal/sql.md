@@ -34,6 +34,7 @@ The first version had 4,700 lines, and is commit c93505981. It also passed its t
 
 `LogicIT` reaches 20,000 sampled queries incrementally. **None got a wrong answer, and 74 were refused:** 42 for a `HAVING` that compares with `NULL`, 30 for text in the place of a decimal, and 2 that Calcite cannot plan.
 Of the others, 19,736 equalled the file, 182 did so in another order, and 8 equalled DuckDB where the file differs.
+[Those 42 are now answered](bugs/a-having-that-is-never-true-was-refused.md), as in the file.
 
 ## Cost
 

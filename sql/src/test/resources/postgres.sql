@@ -107,3 +107,9 @@ SELECT COUNT(*) FROM orders WHERE qty < -1000 GROUP BY DATE '2020-01-02'
 SELECT DATE '2020-01-02', COUNT(*) FROM orders GROUP BY DATE '2020-01-02' ORDER BY DATE '2020-01-02'
 SELECT qty + (SELECT COUNT(*) FROM shops) AS a, qty + (SELECT COUNT(*) FROM shops) AS b, COUNT(*) FROM orders GROUP BY qty + (SELECT COUNT(*) FROM shops)
 SELECT (SELECT age FROM customers c WHERE c.customer = o.customer) AS a, COUNT(*), (SELECT age FROM customers c WHERE c.customer = o.customer) AS b FROM orders o GROUP BY 3
+SELECT city, COUNT(*) FROM orders GROUP BY city HAVING COUNT(*) > NULL
+SELECT COUNT(*), SUM(amount), MAX(ts) FROM orders HAVING FALSE
+SELECT COUNT(*), MAX(n) FROM (SELECT SUM(qty) AS n FROM orders GROUP BY city HAVING SUM(qty) = NULL) x
+SELECT id, (SELECT COUNT(*) FROM shops s WHERE s.city = o.city HAVING COUNT(*) > NULL) FROM orders o
+SELECT id, qty NOT IN (SELECT MAX(staff) FROM shops s WHERE s.city = o.city GROUP BY s.rent HAVING MAX(staff) < NULL) FROM orders o
+SELECT id, n FROM orders FULL JOIN (SELECT city, COUNT(*) AS n FROM shops GROUP BY city HAVING COUNT(*) > NULL) x USING (city)

@@ -55,7 +55,12 @@ final class Planner {
       String name = scan.getTable().getQualifiedName().get(0);
       List<Column> columns = types.stream().map(Column::new).toList();
       return new Relation(new Scan(name, columns, List.of(), List.of()), List.copyOf(columns));
-    } else if (node instanceof Values values && !values.getTuples().isEmpty()) {
+    } else if (node instanceof Values values && values.getTuples().isEmpty()) {
+      // Calcite has found that a HAVING is never true.
+      Plan none = Filters.above(Scan.ONE_ROW, List.of(Expr.FALSE));
+      return Relation.union(
+          List.of(new Relation(none, types.stream().map(Exprs::nullOf).toList())));
+    } else if (node instanceof Values values) {
       return Relation.union(
           values.getTuples().stream()
               .map(row -> new Relation(Scan.ONE_ROW, row.stream().map(Scalars::literal).toList()))
@@ -84,8 +89,7 @@ final class Planner {
     } else if (node instanceof Sort sort) {
       return limit(sort, relation(sort.getInput()));
     }
-    throw Refusal.of(
-        node instanceof Values ? "A HAVING that compares with NULL" : node.getRelTypeName());
+    throw Refusal.of(node.getRelTypeName());
   }
 
   /**

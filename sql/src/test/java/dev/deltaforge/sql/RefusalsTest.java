@@ -1,5 +1,6 @@
 package dev.deltaforge.sql;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.errors.DeltaForgeException;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is outside the subset is refused by name, with its line. A tilde stands for a new line. */
 class RefusalsTest {
@@ -97,6 +99,22 @@ class RefusalsTest {
     assertRefused(
         Comparison.TABLES + "CREATE MATERIALIZED VIEW v AS " + query.replace('~', '\n'),
         "line " + message);
+  }
+
+  @Test
+  @ExpectedToFail(value = "sound SQL is refused", withExceptions = AssertionError.class)
+  void aNestedRankingOrOuterColumnIsAccepted() throws IOException {
+    String views =
+        """
+        CREATE MATERIALIZED VIEW v1 AS SELECT k FROM t GROUP BY k HAVING COUNT(*) IN (SELECT RANK() OVER (ORDER BY id) FROM s);
+        CREATE MATERIALIZED VIEW v2 AS SELECT id, RANK() OVER (ORDER BY a IN (SELECT RANK() OVER (ORDER BY b) FROM s)) FROM t;
+        CREATE MATERIALIZED VIEW v3 AS SELECT k, (SELECT SUM(b) + t.k FROM s WHERE id <> t.k) FROM t WHERE id > 1 GROUP BY k HAVING COUNT(DISTINCT id) > NULL;
+        CREATE MATERIALIZED VIEW v4 AS SELECT id FROM t WHERE EXISTS (SELECT DISTINCT t.id + n FROM (SELECT 1 AS n INTERSECT SELECT 0 FROM s GROUP BY b HAVING t.k IS NOT DISTINCT FROM t.a) x WHERE n = t.id);
+        """;
+    Path file = Files.writeString(folder.resolve("job.sql"), Comparison.TABLES + views);
+    assertThatCode(
+            () -> new CalciteCompiler().compile(file, Optional.empty(), folder.resolve("job.jar")))
+        .doesNotThrowAnyException();
   }
 
   @Test
