@@ -67,6 +67,14 @@ public interface Election extends AutoCloseable {
     return members().size() > 1;
   }
 
+  /**
+   * Returns whether this server has long reached neither the store nor any of the other servers,
+   * which may be sound. Never blocks.
+   */
+  default boolean isCutOff() {
+    return false;
+  }
+
   boolean leads();
 
   /** Returns the highest term that this server knows of. */

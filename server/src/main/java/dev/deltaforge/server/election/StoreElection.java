@@ -333,12 +333,21 @@ public final class StoreElection implements Election {
 
   /** Nobody could tell such a leader of its successor, whose executors it might later take. */
   private void resignIfIsolated(boolean lacksStorage) {
-    isolation.runWhile(
-        lacksStorage && peers.live().findAny().isEmpty() && !peers.all().allMatch(Peer::isGone));
-    if (isolation.exceeds(LONGEST_ISOLATION) && leads()) {
+    if (isIsolated(lacksStorage) && leads()) {
       LOG.warn("This server reaches neither the store nor another server.");
       resign();
     }
+  }
+
+  @Override
+  public boolean isCutOff() {
+    return candidacy != null && isIsolated(candidacy.lacksStorage());
+  }
+
+  private boolean isIsolated(boolean lacksStorage) {
+    isolation.runWhile(
+        lacksStorage && peers.live().findAny().isEmpty() && !peers.all().allMatch(Peer::isGone));
+    return isolation.exceeds(LONGEST_ISOLATION);
   }
 
   private void tellOthers() {

@@ -98,6 +98,7 @@ public final class IngestServer implements AutoCloseable {
             new BatchRoutes(
                     store, ingest, acceptor, new UploadReader(ingest, acceptor), UploadWait.ALONE)
                 .routes(limiters));
+    routes.replaceAll(leader.uploads()::watch);
     routes.add(peers.route());
     routes.add(new Route(GET, "/healthz", ANYONE, limiters.checks(), this::health));
     routes.add(

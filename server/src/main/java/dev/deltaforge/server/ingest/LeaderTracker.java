@@ -2,6 +2,7 @@ package dev.deltaforge.server.ingest;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.NoRoom;
+import dev.deltaforge.server.election.Stopwatch;
 import dev.deltaforge.server.peer.LongCalls;
 import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.server.peer.Roster;
@@ -21,10 +22,14 @@ import org.slf4j.LoggerFactory;
 final class LeaderTracker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderTracker.class);
   private static final Duration WITHOUT_A_LEADER_EVERY = Duration.ofSeconds(1);
+  private static final Duration LONGEST_ISOLATION = Duration.ofSeconds(15);
 
   private final LongCalls calls;
   private final Roster roster;
   private final Thread thread = Daemons.named("roster").newThread(this::keepReporting);
+  private final Stopwatch isolation = new Stopwatch();
+  private final CutOffUploads uploads =
+      new CutOffUploads(() -> isolation.exceeds(LONGEST_ISOLATION));
   private volatile List<String> servers;
   private volatile boolean isListed;
   private volatile boolean isRejected;
@@ -60,6 +65,11 @@ final class LeaderTracker implements AutoCloseable {
     return isOutdated;
   }
 
+  /** Returns what ends this process's uploads once no server has answered for long. */
+  CutOffUploads uploads() {
+    return uploads;
+  }
+
   boolean isListed() {
     return isListed;
   }
@@ -92,6 +102,7 @@ final class LeaderTracker implements AutoCloseable {
           report()
               .filter(any -> wasListed)
               .ifPresent(problem -> LOG.warn("No leader lists this process now. {}", problem));
+          uploads.check();
         } catch (RuntimeException | Error e) {
           LOG.warn("This process will report again.", e);
         }
@@ -118,6 +129,7 @@ final class LeaderTracker implements AutoCloseable {
     String problem = "The servers have elected none.";
     Optional<String> diskFailure = diskFailure();
     boolean rejected = false;
+    boolean answered = false;
     List<String> toAsk = new ArrayList<>(servers);
     for (int i = 0; i < toAsk.size(); i++) {
       String url = toAsk.get(i);
@@ -129,6 +141,8 @@ final class LeaderTracker implements AutoCloseable {
                 roster.report(ownUrl, diskFailure.isPresent()),
                 Roster.Reply.class,
                 () -> true);
+        answered = true;
+        isolation.stop();
         if (reply.leads()) {
           isOutdated = ownUrl != null && !reply.generation().equals(roster.generation());
           if (isOutdated) {
@@ -150,6 +164,7 @@ final class LeaderTracker implements AutoCloseable {
         rejected |= e instanceof Peers.NoReplyException none && none.isFromAStranger();
       }
     }
+    isolation.runWhile(!answered && !rejected);
     isRejected = rejected;
     isListed = false;
     return Optional.of(problem);

@@ -65,13 +65,16 @@ public final class ServerUploads implements AutoCloseable {
   private final Optional<ChildCalls> childCalls;
   private final OwnerSocket socket;
   private final BatchRoutes batches;
+  private final CutOffUploads cutOff;
   private final String storeName;
   private final JarReplicas jarReplicas;
   private final AtomicBoolean isTiming = new AtomicBoolean();
   private final Roster roster = new Roster(System::nanoTime);
   private final CoalescedCall<Void, List<String>> listings = new CoalescedCall<>(any -> list());
+
+  /** One of its two tasks may wait for the storage. */
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(Daemons.named("roster"));
+      Executors.newScheduledThreadPool(2, Daemons.named("roster"));
 
   public ServerUploads(
       Store store,
@@ -84,6 +87,7 @@ public final class ServerUploads implements AutoCloseable {
     jarReplicas = new JarReplicas(store.storage(), job);
     this.election = election;
     this.peers = peers;
+    cutOff = new CutOffUploads(election::isCutOff);
     directory = new WorkerDirectory(peers, roster::urls);
     storeName = BatchRoutes.nameOf(store);
     calls = new LongCalls(peers);
@@ -173,6 +177,7 @@ public final class ServerUploads implements AutoCloseable {
       return;
     }
     long millis = Roster.REPORT_EVERY.toMillis();
+    var unusedCheck = timer.scheduleWithFixedDelay(cutOff::check, 1, 1, TimeUnit.SECONDS);
     var unused =
         timer.scheduleWithFixedDelay(
             () -> {
@@ -224,7 +229,8 @@ public final class ServerUploads implements AutoCloseable {
   }
 
   public List<Route> routes(RequestLimiters limiters) {
-    List<Route> routes = new ArrayList<>(batches.routes(limiters));
+    List<Route> routes =
+        new ArrayList<>(batches.routes(limiters).stream().map(cutOff::watch).toList());
     routes.add(
         new Route(
             GET,
