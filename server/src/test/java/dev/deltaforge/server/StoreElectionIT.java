@@ -137,6 +137,20 @@ class StoreElectionIT {
   }
 
   @Test
+  void aServerIsCutOffWhileItReachesNeitherTheStoreNorAnother() throws Exception {
+    var healed = new CompletableFuture<Void>();
+    first.linkWorks = healed;
+    second.linkWorks = healed;
+    second.storageWorks = healed;
+
+    await(second.election::isCutOff);
+    assertThat(first.election.isCutOff()).isFalse();
+
+    healed.complete(null);
+    await(() -> !second.election.isCutOff());
+  }
+
+  @Test
   void aLeaderThatNeitherFollowerHearsIsReplacedOnlyOnce() throws Exception {
     Node third = new Node("third", "store", "secret");
     await(() -> nodes.stream().allMatch(node -> node.election.members().size() == 3));
