@@ -24,9 +24,10 @@ A seal, which hashes the line with the store's secret, makes the field void in a
 
 Such a line counts among its batch's stamps. Otherwise the first load into an empty backup would take the short way, which saves none.
 
-**What stays.** The hashes are of the line in the fields of its time. If the old store gained a field after the backup and lost it again, the restored store may never have that field, and then compares no hashes field by field.
-By reading, a repeat of noise from that time may then still end a quarantine, unless the noise was only in that field. The steps of the first fix stay for that reason.
+**The third fix.** A trial of the second showed the bug again where the fields had changed since the backup, for 7 to 35 of 80 keys. The steps repeat only the last deployment, so the restored store lays records out otherwise, and an equal line has another fingerprint there.
+The hashes of the single fields depend on no layout, but a run asked for them only after a field was dropped. If the old input had several schema versions, a step now sends an empty batch that leaves a lasting note (`SalvagedNoise`), and runs of that input then always ask.
+A file beside the logs would have cost every store a look, and no backup would have had it.
 
-**Test.** `NoisyPagesIT.aSalvageEndsOrKeepsEachQuarantineAsTheOldStoreDid`, `aSalvagedQuarantineOutlastsARepeatOfItsNoise` and `aSalvagedStoreQuarantinesAsItsTwinDoes`, and `LastSentTest`.
+**Test.** `NoisyPagesIT.aSalvageEndsOrKeepsEachQuarantineAsTheOldStoreDid`, `aSalvagedQuarantineOutlastsARepeatOfItsNoise`, `aSalvagedQuarantineOutlastsItsNoiseInOtherFields` and `aSalvagedStoreQuarantinesAsItsTwinDoes`, and `LastSentTest`.
 
-**Cost.** Two passes over the pending keys for each such batch. A salvaged line with the field is about 100 bytes longer, is hashed twice more, and is never a marker. Any other JSON line costs a look at one byte.
+**Cost.** Two passes over the pending keys for each such batch. A salvaged line with the field is about 100 bytes longer, is hashed twice more, and is never a marker. Any other JSON line costs a look at one byte. With the note, a run reads the lines of quarantined keys, as it does after a dropped field.

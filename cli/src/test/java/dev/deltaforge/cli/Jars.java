@@ -89,6 +89,11 @@ final class Jars {
                     "$1 $2.expect(\"large\").shrinksAtMost(0.34);"));
   }
 
+  /** Compiles {@code com.example.Fetches}, whose notes have these further fields. */
+  static void fetches(Path jar, String fields) throws IOException {
+    compile("Fetches", jar, text -> text.replace("@FIELDS@", fields));
+  }
+
   /** Compiles {@code com.example.Stock}, whose editions differ only in their bytes. */
   static void stock(Path jar, String edition) throws IOException {
     compile("Stock", jar, text -> text.replace("@EDITION@", edition));

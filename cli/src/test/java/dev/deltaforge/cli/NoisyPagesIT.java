@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The web index with its noise ignored, against a rerun that keeps every byte. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -231,6 +232,90 @@ class NoisyPagesIT {
     assertThat(Cli.json("quarantined", restored).get("records")).hasSize(1);
   }
 
+  @Test
+  void aRepeatOfAPendingBatchOfNoiseIsADuplicateAfterASalvage() throws Exception {
+    Path backup = folder.resolve("backup");
+    Path restored = folder.resolve("restored");
+    Cli.json("backup", store, backup, "--partitions=3");
+    Path noise = fetch(folder, 0, 2, "first");
+    assertThat(Cli.json("submit", serve(), noise, "--id=mine").path("noise").asLong()).isEqualTo(2);
+    server.destroyForcibly().waitFor();
+
+    salvage(backup, restored);
+
+    assertThat(Cli.json("submit", restored, noise, "--id=mine").get("duplicate").asBoolean())
+        .isTrue();
+    Cli.run("submit", restored, fetch(folder, 0, 2, "other"), "--id=mine")
+        .failed(2, "other content");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSalvagedQuarantineOutlastsItsNoiseInOtherFields(boolean isPublished) throws Exception {
+    // Beside a pending quarantine, only an input with one schema version takes lines for noise.
+    Path restored = salvageAfterTwoDeployments(/* isBackupEmpty= */ !isPublished);
+    store = restored;
+    String url = serve();
+    Cli.json("quarantine", url, "same", "other", "--reason=why");
+    if (isPublished) {
+      Cli.json("run", url);
+    }
+
+    JsonNode answer = Cli.json("submit", url, notes(2, 3));
+    Cli.json("run", url);
+
+    assertThat(answer.path("noise").asLong()).isEqualTo(isPublished ? 0 : 2);
+    assertThat(Cli.json("quarantined", url).get("records"))
+        .map(it -> it.at("/key/id").asText())
+        .containsExactly("same");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the old receipt has the hash of fields that the restored store never had",
+      withExceptions = AssertionError.class)
+  void aRepeatFromBetweenTwoDeploymentsIsADuplicateAfterASalvage() throws Exception {
+    Cli.run("submit", salvageAfterTwoDeployments(false), notes(0, 0), "--id=between").succeeded();
+  }
+
+  /** The steps repeat only the second. Both keys' last lines are noise, with the token 2. */
+  private Path salvageAfterTwoDeployments(boolean isBackupEmpty) throws Exception {
+    store = folder.resolve("old");
+    Path backup = folder.resolve("backup");
+    Path restored = folder.resolve("restored");
+    Path last = notesJar("Optional<Integer> early, Optional<Integer> more,");
+    Cli.json(
+        "init", store, "--pipeline=com.example.Fetches", "--jar", notesJar(""), "--partitions=2");
+    if (!isBackupEmpty) {
+      Cli.json("submit", store, notes(9, 9));
+    }
+    Cli.json("run", store);
+    Cli.json("backup", store, backup, "--partitions=3");
+    Cli.json(
+        "deploy", store, "--jar", notesJar("Optional<Integer> more,"), "--wait", "--reread=notes");
+    Cli.json("submit", store, notes(0, 0), "--id=between");
+    Cli.json("deploy", store, "--jar", last, "--wait", "--reread=notes");
+    Cli.json("submit", store, notes(1, 1));
+    Cli.json("run", store);
+    assertThat(noiseOf(serve(), notes(2, 2))).isEqualTo(2);
+    server.destroyForcibly().waitFor();
+    salvage(backup, restored, "deploy", restored, "--jar", last, "--wait", "--reread=notes");
+    return restored;
+  }
+
+  private Path notesJar(String fields) throws IOException {
+    Path jar = folder.resolve(++fetches + ".jar");
+    Jars.fetches(jar, fields);
+    return jar;
+  }
+
+  private Path notes(int tokenOfSame, int tokenOfOther) throws IOException {
+    String line = "{\"id\":\"%s\",\"token\":%d,\"more\":1,\"pad\":\"" + "p".repeat(2000) + "\"}";
+    return Files.write(
+        folder.resolve(++fetches + ".jsonl"),
+        List.of(line.formatted("same", tokenOfSame), line.formatted("other", tokenOfOther)));
+  }
+
   /** Each key gets its own history of three small fetches, and a twin store loses no file. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -330,7 +415,7 @@ class NoisyPagesIT {
     return second;
   }
 
-  private void salvage(Path backup, Path restored) {
+  private void salvage(Path backup, Path restored, Object... forTask) {
     JsonNode report =
         Cli.json(
             "restore",
@@ -342,7 +427,11 @@ class NoisyPagesIT {
             "--salvage",
             folder.resolve("out"));
     for (JsonNode step : report.at("/resend/steps")) {
-      Cli.run(step.get("command").valueStream().map(JsonNode::asText).toArray()).succeeded();
+      Cli.run(
+              step.has("task")
+                  ? forTask
+                  : step.get("command").valueStream().map(JsonNode::asText).toArray())
+          .succeeded();
     }
   }
 

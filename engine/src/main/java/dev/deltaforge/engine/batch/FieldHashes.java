@@ -59,10 +59,16 @@ public final class FieldHashes {
   /** Returns whether a stored body has, in these fields, what {@link #of} found in any version. */
   public boolean match(long[] earlier, byte[] row, int start, int end) {
     return paths.size() == 1
-        || (earlier.length > 0
-            && Arrays.equals(
-                LongStream.of(earlier).filter(it -> paths.contains(it & ~VALUES)).toArray(),
-                all(row, start, end)));
+        || (earlier.length > 0 && Arrays.equals(inTheseFields(earlier), all(row, start, end)));
+  }
+
+  /** The same for two results of {@link #of}. */
+  public boolean match(long[] earlier, long[] later) {
+    return earlier.length > 0 && Arrays.equals(inTheseFields(earlier), inTheseFields(later));
+  }
+
+  private long[] inTheseFields(long[] hashes) {
+    return LongStream.of(hashes).filter(it -> paths.contains(it & ~VALUES)).toArray();
   }
 
   private long[] all(byte[] row, int start, int end) {

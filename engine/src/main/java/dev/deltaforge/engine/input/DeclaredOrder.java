@@ -64,6 +64,7 @@ public final class DeclaredOrder {
    * @param parts the first pending parts, as far as their records may be read
    * @param versions those of the pending parts, unless no record can be in quarantine in another
    *     one
+   * @param hasSalvagedNoise see {@link SalvagedNoise}
    */
   @SuppressWarnings("ArrayRecordComponent") // Configs are never compared.
   public record Config(
@@ -76,6 +77,7 @@ public final class DeclaredOrder {
       List<BlobFile> liveBlobs,
       List<BlobFile> quarantinedBlobs,
       NavigableMap<Integer, Versions> versions,
+      boolean hasSalvagedNoise,
       byte[] secret)
       implements Serializable {
     public static Config of(
@@ -87,14 +89,16 @@ public final class DeclaredOrder {
           operations.orders().values().stream()
               .map(Order::field)
               .anyMatch(schema.current().names()::contains);
+      boolean hasSalvagedNoise = SalvagedNoise.isIn(name, state, pending);
       boolean compares =
-          schema.versions().size() > 1
+          (schema.versions().size() > 1 || hasSalvagedNoise)
               && (!operations.marks().isEmpty()
                   || !state.segments(SetNames.quarantined(name)).isEmpty());
       NavigableMap<Integer, Versions> versions =
           Versions.in(compares ? pending.batches().getOrDefault(name, List.of()) : List.of());
       List<Part> parts =
-          Versions.differIn(versions.values()) || (compares && !schema.hasAllFieldsOfEveryVersion())
+          Versions.differIn(versions.values())
+                  || (compares && (hasSalvagedNoise || !schema.hasAllFieldsOfEveryVersion()))
               ? pending.allParts(name)
               : holdsValues ? pending.partsOfEarlierOrders(name) : List.of();
       State kept = holdsValues || compares ? state : State.EMPTY;
@@ -108,6 +112,7 @@ public final class DeclaredOrder {
           kept.blobFiles(SetNames.records(name)),
           kept.blobFiles(SetNames.quarantined(name)),
           versions,
+          hasSalvagedNoise,
           compares ? store.secret() : new byte[0]);
     }
 
@@ -142,6 +147,7 @@ public final class DeclaredOrder {
           state.blobFiles(SetNames.records(name)),
           state.blobFiles(SetNames.quarantined(name)),
           Collections.emptyNavigableMap(),
+          false,
           store.secret());
     }
 
@@ -157,6 +163,7 @@ public final class DeclaredOrder {
           liveBlobs.stream().filter(file -> file.overlaps(first, last)).toList(),
           quarantinedBlobs.stream().filter(file -> file.overlaps(first, last)).toList(),
           versions,
+          hasSalvagedNoise,
           secret);
     }
   }
@@ -279,6 +286,8 @@ public final class DeclaredOrder {
         return line == replacedSent;
       } else if (!wasNoise) {
         return line == fingerprintOf(replaced, versions.live());
+      } else if (order.hasStandIn() && config.hasSalvagedNoise) {
+        return bodies().live.agree(replacedFields, order.fieldsOfNoise(), versions.live());
       } else if (order.hasStandIn() || winner.part >= config.parts.size()) {
         return false;
       }

@@ -74,6 +74,11 @@ public final class LiveFingerprints {
         .anyMatch(mixed -> of(record, Partitions.PREFIX, keyEnd, mixed) == noise);
   }
 
+  /** Returns whether two lines that were noise had the same values in a version's fields. */
+  boolean agree(long[] fields, long[] others, int live) {
+    return new FieldHashes(schema, live, secret).match(fields, others);
+  }
+
   private long of(byte[] record, int keyStart, int keyEnd, RowWriter body) {
     fingerprints.add(record, keyStart, keyEnd).addCondensed(body.bytes(), 0, body.length());
     return ByteBuffer.wrap(fingerprints.finish()).getLong();

@@ -41,7 +41,7 @@ public final class OrderSweep {
 
   /** Notes each input's field in the state that these batches have led to. */
   public static State notedIn(State result, PendingInput pending) {
-    State state = result;
+    State state = SalvagedNoise.notedIn(result, pending);
     for (String input : pending.operations().keySet()) {
       List<String> fields = fieldsOf(input, pending);
 
@@ -83,7 +83,7 @@ public final class OrderSweep {
 
   /** Returns the head's state with the notes of the values that a pending rollback restores. */
   public static State rolledBack(State head, State target) {
-    State state = head;
+    State state = SalvagedNoise.rolledBack(head, target);
     for (String input : Note.lastingUnder(SetNames.order(""), head, target)) {
       state =
           noteOf(input).savedIn(state, noteOf(input).readFrom(target).orElse(new Swept("", "")));

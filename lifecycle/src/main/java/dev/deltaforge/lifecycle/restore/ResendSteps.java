@@ -137,8 +137,8 @@ public final class ResendSteps {
     }
   }
 
-  /** Sends an empty batch, whose id tells the store that it has the records. */
-  void endOfRecords(String input, Path emptyFile, String id) {
+  /** Sends an empty batch, whose id tells the store something, such as that it has the records. */
+  void signal(String input, Path emptyFile, String id) {
     command("submit", List.of("--input=" + input, emptyFile.toString(), "--id=" + id));
   }
 
@@ -148,9 +148,9 @@ public final class ResendSteps {
   }
 
   /** Sends a batch from its files, or else asks for it. */
-  void batch(Salvage.Lacking batch) {
+  private void batch(Salvage.Lacking batch, String id) {
     if (!batch.files().isEmpty()) {
-      List<String> options = new ArrayList<>(List.of("--id=" + batch.id()));
+      List<String> options = new ArrayList<>(List.of("--id=" + id));
       batch.files().forEach((input, file) -> options.add("--into=" + input + "=" + file));
       options.addAll(batch.options());
       command("submit", options);
@@ -177,9 +177,10 @@ public final class ResendSteps {
   /**
    * As {@link #batch}, and has each quarantine in an input with noise end or stay as it did.
    *
+   * @param id the one under which its files are sent
    * @param outcomes by input
    */
-  void batch(Salvage.Lacking batch, Map<String, List<Outcome>> outcomes) {
+  void batch(Salvage.Lacking batch, String id, Map<String, List<Outcome>> outcomes) {
     outcomes.forEach(
         (input, all) ->
             forKeys(
@@ -187,7 +188,7 @@ public final class ResendSteps {
                 List.of("--input=" + input),
                 null,
                 all.stream().filter(it -> it.reason() == null).map(Outcome::key).toList()));
-    batch(batch);
+    batch(batch, id);
     outcomes.forEach(
         (input, all) ->
             all.stream()
@@ -205,7 +206,7 @@ public final class ResendSteps {
   /** Moves the step that sends a batch to the end. */
   void postpone(Salvage.Lacking batch) {
     steps.removeIf(it -> it.command != null && it.command.contains("--id=" + batch.id()));
-    batch(batch);
+    batch(batch, batch.id());
   }
 
   /** Has a paused source take again what no other writer has changed since. */

@@ -3,7 +3,10 @@ package dev.deltaforge.lifecycle.restore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.input.SalvagedNoise;
+import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
@@ -30,6 +33,7 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
@@ -242,6 +246,7 @@ public record Salvage(Store old, Store restored, Path folder) {
             .filter(it -> !it.content().equals(SourceMove.ALONE))
             .toList();
     spendIds(sources.ofProducers(withLostIds(settled, steps)), steps);
+    announceNoise(base, steps);
     long published = Math.max(covered, head.map(Version::inputVersion).orElse(0L));
     // Nothing says at which batch a damaged version ended.
     List<Long> ends = new ArrayList<>(List.of(published));
@@ -288,7 +293,11 @@ public record Salvage(Store old, Store restored, Path folder) {
           own != null && own.kind().namesRecords() ? jobOf(own.input()) : Optional.empty();
       job.ifPresentOrElse(
           it -> steps.operation(own, numbered.getKey(), new Quarantines(old, it)),
-          () -> steps.batch(batch, outcomesOf(own, numbered.getKey(), noisy)));
+          () ->
+              steps.batch(
+                  batch,
+                  idForFiles(batch, toSend.get(numbered.getKey()), own, sources),
+                  outcomesOf(own, numbered.getKey(), noisy)));
     }
     noisy.forEach(
         (input, known) -> {
@@ -430,11 +439,46 @@ public record Salvage(Store old, Store restored, Path folder) {
       return;
     }
     String id = ResendSteps.newId();
+    restored.history().expectSalvaged(covered, id);
+    steps.signal(input.get(), emptyFile(), id);
+  }
+
+  /**
+   * The files of a batch with noise have other lines than its producer has. So they get a new id,
+   * and the producer's id keeps the old store's receipt.
+   */
+  private String idForFiles(Lacking batch, Receipt receipt, Batch own, OvertakenSources sources) {
+    if (batch.files.isEmpty()
+        || Batch.byInput(List.of(own)).stream().allMatch(it -> Part.noiseIn(it.parts()) == 0)
+        || sources.ofProducers(List.of(receipt)).isEmpty()) {
+      return batch.id;
+    }
+    String id = ResendSteps.newId();
+    restored.history().expectSalvaged(List.of(receipt), id);
+    return id;
+  }
+
+  /** The steps repeat only the last deployment, so the restored store may lay out fields anew. */
+  private void announceNoise(Optional<Base> base, ResendSteps steps) {
+    for (String name : new TreeSet<>(new Deployments(old).inputs())) {
+      JobCode job = isAccepted(name) ? jobOf(name).orElse(null) : null;
+      if (job == null || !InputFunction.of(job, name).mayHaveIgnoredNoise()) {
+        continue;
+      }
+      Input<?> input = job.input(Optional.of(name));
+      if (base.filter(it -> SalvagedNoise.isIn(name, it.state)).isPresent()
+          || Damage.unlessDamaged(() -> Schemas.in(old).of(input).versions().size() > 1)
+              .orElse(true)) {
+        steps.signal(name, emptyFile(), SalvagedNoise.ID_PREFIX + UUID.randomUUID());
+      }
+    }
+  }
+
+  private Path emptyFile() {
     try (Storage storage = Storage.at(folder.toString())) {
       storage.putIfAbsent(NO_LINES, new byte[0]);
     }
-    restored.history().expectSalvaged(covered, id);
-    steps.endOfRecords(input.get(), folder.resolve(NO_LINES), id);
+    return folder.resolve(NO_LINES);
   }
 
   private void passOnWhatNoBatchBrings(Base base, Optional<Version> head, Map<String, Long> held) {
