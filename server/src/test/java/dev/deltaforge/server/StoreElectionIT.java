@@ -251,6 +251,23 @@ class StoreElectionIT {
   }
 
   @Test
+  void twoThatHaveResignedInTurnGiveWayToARivalThatNeitherHears() throws Exception {
+    Node third = new Node("third", "store", "another");
+    first.awaitAnswerToAChallenge();
+    third.storageWorks = new CompletableFuture<>();
+    first.election.resign();
+    await(second.election::leads);
+    assertThat(first.leader()).isEqualTo("second");
+    third.storageWorks.complete(null);
+    second.awaitAnswerToAChallenge();
+
+    second.election.resign();
+
+    await(() -> terms.size() > 2);
+    assertThat(terms).containsExactly("first", "second", "third");
+  }
+
+  @Test
   void anOutageOfTheStorageChangesNothingEvenIfTheLeaderRecoversLast() throws Exception {
     first.storageWorks = new CompletableFuture<>();
     second.storageWorks = new CompletableFuture<>();
@@ -396,6 +413,7 @@ class StoreElectionIT {
 
   private final class Node {
     final AtomicInteger statuses = new AtomicInteger();
+    final AtomicInteger deletes = new AtomicInteger();
     final AtomicBoolean refusesOnce = new AtomicBoolean();
     final Listener port;
     private boolean closed;
@@ -415,6 +433,7 @@ class StoreElectionIT {
                   hasWritten.complete(null);
                   CompletableFuture.anyOf(writesWork, end).join();
                 }
+                deletes.addAndGet(method.getName().startsWith("delete") ? 1 : 0);
                 // A late call must not change files while the test's are deleted.
                 synchronized (this) {
                   if (closed) {
@@ -443,6 +462,11 @@ class StoreElectionIT {
 
     String leader() {
       return election.ask(new LeaderRequest.Explain()).asText();
+    }
+
+    void awaitAnswerToAChallenge() throws Exception {
+      int before = deletes.get();
+      await(() -> deletes.get() > before);
     }
 
     void close() {

@@ -72,6 +72,7 @@ final class Candidacy {
   private final Stopwatch sinceAnswer = new Stopwatch();
   private final Stopwatch sinceChallenge = new Stopwatch();
   private final Stopwatch sinceOthersChallenge = new Stopwatch();
+  private final Stopwatch sinceUnheardChallenge = new Stopwatch();
   private final Stopwatch sinceVacancy = new Stopwatch();
 
   /** The term that the last two timers are about. */
@@ -203,9 +204,18 @@ final class Candidacy {
     }
   }
 
-  /** The others learn of such a resignation only as their challenges go unanswered. */
+  /**
+   * Returns whether this server and all that it hears have just had a term each, while another
+   * challenged. That one learns of a resignation only as its challenge goes unanswered. A follower
+   * misses most challenges, so it goes by those of its own term.
+   */
   private boolean hasResignedUnheard() {
-    return terms.lastLed() == terms.current() && peers.live().findAny().isEmpty() && isChallenged();
+    List<Long> heard = peers.live().map(it -> it.status().lastLed()).toList();
+    long firstTurn = Math.max(1, terms.current() - heard.size());
+    return terms.lastLed() >= firstTurn
+        && heard.stream().allMatch(lastLed -> lastLed >= firstTurn)
+        && sinceUnheardChallenge.isWithin(
+            CHALLENGED_FOR.plus(TURN_OF_THE_UNHEARD.multipliedBy(heard.size())));
   }
 
   /** A leader that is heard may only lack its writes, and so may this server. */
@@ -288,8 +298,13 @@ final class Candidacy {
       listing = folder.list();
     }
     sinceListing.restart();
-    if (listing.challengers().stream().anyMatch(id -> !id.equals(self.id()))) {
-      sinceOthersChallenge.restart();
+    for (String id : listing.challengers()) {
+      if (!id.equals(self.id())) {
+        sinceOthersChallenge.restart();
+        if (peers.withId(id).filter(Peer::isLive).isEmpty()) {
+          sinceUnheardChallenge.restart();
+        }
+      }
     }
     hasSeenOthers |= listing.members().size() > 1 || terms.lastLed() > 0;
     terms.learn(listing.term());
