@@ -8,11 +8,11 @@
 
 **Fix.** A run comes before each batch that may have been the first pending one. A check may hold one of those where the old store took several batches together, so a step says to go on then.
 
-No run can come between two batches of one source. In that case a hold on the damaged version supplies the size by which it was judged, and one run takes all the steps' batches.
+No run can come between two batches of one source, and a second trial showed that none follows a batch which only a replay brings. In those cases a hold on the damaged version supplies the size by which it was judged, and one run takes all the steps' batches.
 The first try used the hold wherever there was one. But the restored store then has only the backup's version until the hold is approved or a batch corrects it, and a rollback would discard all that was salvaged.
 
-**What stays.** That price is still paid where a source has several batches after the last readable version. And if no run had judged them, there is no hold, so the checks go by that version's sizes. The second is by reading.
+**What stays.** That price is still paid in those two cases. And if no run had judged them, there is no hold, so the checks go by that version's sizes. The second is by reading.
 
-**Test.** `SalvageStepsTest.norIsItIfTheNewestVersionIsDamaged` and `norIfNoRunCanComeBetweenASourcesBatches`.
+**Test.** `SalvageStepsTest.norIsItIfTheNewestVersionIsDamaged`, `norIfNoRunCanComeBetweenASourcesBatches` and `norIfOnlyAReplayBringsThatVersionsBatch`.
 
 **Cost.** With checks and a damaged newest version, up to one run for each batch after the last readable version.

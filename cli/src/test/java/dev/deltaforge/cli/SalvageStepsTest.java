@@ -368,6 +368,26 @@ class SalvageStepsTest extends SourceCase {
     run("run", restored).failed(1, "would shrink from 4 rows to 2");
   }
 
+  @Test
+  void norIfOnlyAReplayBringsThatVersionsBatch() throws IOException {
+    Path checked = folder.resolve("checked.jar");
+    Jars.checkedSizes(checked, Shop.PLAIN);
+    json("deploy", store, "--jar", checked);
+    take("1.jsonl", "a=1 b=1");
+    json("backup", store, backup);
+    take("2.jsonl", "c=1 d=1");
+    json("submit", store, deletes("ab"));
+    run("run", store).failed(1, "would shrink");
+    loseNewestVersion();
+    JsonNode steps = salvageSteps();
+
+    ((ArrayNode) steps).remove(steps.size() - 1);
+    follow(steps, task -> {});
+    sync(restored, "--replay", OVERWRITE).succeeded();
+
+    run("run", restored).failed(1, "would shrink from 4 rows to 2");
+  }
+
   /** A server would have left them for its next clean-up. */
   private void runAndKeepUploads() throws IOException {
     Map<Path, byte[]> uploads = new HashMap<>();

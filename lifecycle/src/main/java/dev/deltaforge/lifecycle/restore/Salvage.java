@@ -254,7 +254,10 @@ public record Salvage(Store old, Store restored, Path folder) {
       ends.addAll(batches.tailMap(covered, false).keySet());
     }
     Map<String, Long> held =
-        head.isEmpty() && ends.stream().anyMatch(sources::areDividedAt)
+        head.isEmpty()
+                && (ends.stream().anyMatch(sources::areDividedAt)
+                    || batches.tailMap(covered, false).values().stream()
+                        .anyMatch(sources::isLeftToASource))
             ? sizesOfHoldsAfter(base)
             : Map.of();
     if (base.isPresent()) {
