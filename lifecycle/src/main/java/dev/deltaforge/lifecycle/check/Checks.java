@@ -87,6 +87,13 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
     return !start.job().graph().checks().isEmpty() || SourceFields.isNew(start.job(), start.base());
   }
 
+  /** Returns whether a source holds this new job until the pending batches are published. */
+  public static boolean waitForPending(Store store, Version head, JobCode job) {
+    return !new SourceFields(store, head, job, 0).areFilled()
+        && new SourceFields(store, head, job, (int) (store.accepted() - head.inputVersion()))
+            .areFilled();
+  }
+
   /** The phase around a run. What a held run has paid for costly maps is kept for the next. */
   public static RunResult around(Start start, Function<Start, RunResult> rest) {
     try {

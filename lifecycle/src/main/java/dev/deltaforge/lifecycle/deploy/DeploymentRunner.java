@@ -7,12 +7,14 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.PoisonRecordException;
+import dev.deltaforge.lifecycle.check.Checks;
 import dev.deltaforge.lifecycle.deploy.Deployments.Build;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -47,6 +49,9 @@ public final class DeploymentRunner {
 
   /** The deployment and the last batch with which a build in the background has last failed. */
   private volatile List<Long> triedInput = List.of();
+
+  /** The version after which the old job has failed on a reload that the new one waits for. */
+  private volatile long stuckAfter = -1;
 
   /**
    * The old job has not had its chance to quarantine a record, so the new one is not judged yet.
@@ -85,7 +90,7 @@ public final class DeploymentRunner {
    * Returns nothing if there is no such deployment, or if it is replaced or cancelled meanwhile.
    */
   public Optional<RunReport> buildInBackground(Progress progress) {
-    if (deployments.staysHeld()) {
+    if (deployments.staysHeld() && !mustTakePending()) {
       return Optional.empty();
     }
     Optional<Build> beside = deployments.toBuild();
@@ -94,17 +99,50 @@ public final class DeploymentRunner {
         : deployments.toBuildAlone().flatMap(it -> buildInTurn(it, progress));
   }
 
+  /**
+   * Notes that a run has failed. If a source holds the new job until the pending batches are
+   * published, its build then takes them itself, since the old job may never do so.
+   */
+  public void noteFailedRun(DeltaForgeException failure) {
+    if (isCancellation(failure)
+        || failure.code() == ErrorCode.CHECK_FAILED
+        || failure.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+      return;
+    }
+    try {
+      Version head = store.head();
+      boolean isStuck =
+          Deployment.of(store)
+              .filter(it -> it.rollout().phase() == DeploymentReport.Phase.BUILDING)
+              .filter(it -> !it.rollout().waitsForApproval())
+              .flatMap(deployments::jobOf)
+              .filter(job -> Checks.waitForPending(store, head, job))
+              .isPresent();
+      stuckAfter = isStuck ? head.number() : -1;
+    } catch (DeltaForgeException e) {
+      LOG.debug("The next failed run will look again.", e);
+    }
+  }
+
+  private boolean mustTakePending() {
+    return stuckAfter >= 0 && stuckAfter == store.peekHead();
+  }
+
   /** Ends the wait of a build that a check holds. */
   public void stop() {
     stopped = true;
   }
 
   private Optional<RunReport> buildBeside(Build build, Progress progress) {
+    boolean isStuck = mustTakePending();
     HeldCutover held =
         new HeldCutover(
             store,
             () -> deployments.numberOf(build),
-            () -> stopped || Cancellations.isCancelledOnThisThread());
+            () ->
+                stopped
+                    || Cancellations.isCancelledOnThisThread()
+                    || (!isStuck && mustTakePending()));
     boolean waitsForInput = deployments.waitsForInput();
     List<Long> input =
         List.of(build.number(), waitsForInput ? store.accepted() : store.head().inputVersion());
@@ -112,7 +150,7 @@ public final class DeploymentRunner {
       return Optional.empty();
     }
     try {
-      return build(build, Mode.AUTO, waitsForInput, held::awaitRelease, progress);
+      return build(build, Mode.AUTO, waitsForInput || isStuck, held::awaitRelease, progress);
     } catch (DeltaForgeException e) {
       triedInput = endsTheDeployment(e) ? input : List.of();
       throw e;
@@ -176,7 +214,7 @@ public final class DeploymentRunner {
     Optional<Build> beside = deployments.toBuild();
     if (beside.isPresent() && !deployments.isLiveJobAway()) {
       publishPending(progress);
-      return build(beside.get(), mode, false, held -> false, progress);
+      return build(beside.get(), mode, mustTakePending(), held -> false, progress);
     }
     return beside
         .or(() -> deployments.toBuildAlone().filter(it -> deployments.liveJob().isPresent()))
@@ -193,6 +231,7 @@ public final class DeploymentRunner {
       if (isCancellation(e)) {
         throw e;
       }
+      noteFailedRun(e);
       LOG.warn("The old job leaves the pending batches to the new one. {}", e.getMessage());
     }
   }

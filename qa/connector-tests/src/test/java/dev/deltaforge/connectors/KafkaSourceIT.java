@@ -42,6 +42,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -931,6 +932,38 @@ class KafkaSourceIT {
     } else {
       assertThat(library.store.head().job()).isEqualTo(before);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"command", "server", "waiting server"})
+  void aHeldJobTakesTheReloadThatTheOldOneCannotPublish(String builder) throws Exception {
+    library.deployBooksOf("String id", ".filter(book -> 9 / (book.id().length() - 3) < 9)");
+    add(Map.of("format", "debezium"));
+    send(0, "a", INSERT.formatted(book("a", "1")));
+    synced(Resume.NONE);
+    send(0, "bad", INSERT.formatted(book("bad", "2")));
+    assertThatThrownBy(() -> synced(Resume.NONE)).hasMessageContaining("by zero");
+    library.deployBooksOf("String id, java.util.Optional<String> text");
+    var waiting =
+        builder.equals("waiting server")
+            ? CompletableFuture.runAsync(() -> library.service.buildDeployment(status -> {}))
+            : CompletableFuture.completedFuture(heldCutover());
+    while (new Deployments(library.store).holds(library.store.head()).isEmpty()) {
+      Thread.sleep(50);
+    }
+
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("by zero");
+    Throwable unused = catchThrowable(waiting::join);
+    if (builder.equals("command")) {
+      Runner runner = library.service.runner();
+      Engine engine = Lifecycle.engine(library.store, runner);
+      new DeploymentRunner(library.store, engine, runner, runner, () -> false)
+          .runOnce(Mode.AUTO, status -> {});
+    } else {
+      assertThat(library.service.buildDeployment(status -> {})).isPresent();
+    }
+    assertThat(library.store.head().inputVersion()).isEqualTo(library.store.accepted());
+    assertThat(published()).isEqualTo("a=1 bad=2");
   }
 
   @Test

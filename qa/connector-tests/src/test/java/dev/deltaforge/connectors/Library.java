@@ -101,6 +101,11 @@ final class Library implements AutoCloseable {
 
   /** Deploys a job that copies books of these fields. The one before it is live until a cutover. */
   void deployBooksOf(String fields) throws IOException {
+    deployBooksOf(fields, "");
+  }
+
+  /** The same, with these calls on the rows. */
+  void deployBooksOf(String fields, String steps) throws IOException {
     Path classes = Files.createTempDirectory(folder, "job");
     String code =
         """
@@ -112,10 +117,10 @@ final class Library implements AutoCloseable {
             if (java.util.Locale.getDefault().getLanguage().equals("la")) {
               throw new NoClassDefFoundError("Gone");
             }
-            it.output("books", it.input(Input.of("books", Book.class, "id")), "id");
+            it.output("books", it.input(Input.of("books", Book.class, "id"))%s, "id");
           }
         }""";
-    Path source = Files.writeString(folder.resolve("Books.java"), code.formatted(fields));
+    Path source = Files.writeString(folder.resolve("Books.java"), code.formatted(fields, steps));
     Path jar = Path.of(classes + ".jar");
     Shell.run("javac", "-cp", "../../api/target/classes", "-d", classes, source);
     Shell.run("jar", "cfM", jar, "-C", classes, ".");

@@ -223,7 +223,15 @@ public class LocalService implements Service {
   public RunReport run(Mode mode, Progress progress) {
     return cancellations.during(
         "run",
-        () -> erased(mode, connected().engine().run(deployments.publisherOr(job), mode, progress)));
+        () -> {
+          Connection now = connected();
+          try {
+            return erased(mode, now.engine().run(deployments.publisherOr(job), mode, progress));
+          } catch (DeltaForgeException e) {
+            now.deploymentRunner().noteFailedRun(e);
+            throw e;
+          }
+        });
   }
 
   /** Makes a full run if the latest version still names a file that a reader found damaged. */
