@@ -7,13 +7,16 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An ingest process that loses the storage and the servers, but not its clients. */
 class CutOffIngestIT extends ServerCase {
-  @Test
-  void anUploadThatWaitsForTheStorageLosesItsConnection() throws Exception {
-    Server server = rig.start();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUploadThatWaitsForTheStorageLosesItsConnection(boolean withItsServer) throws Exception {
+    var isCutOff = new AtomicBoolean();
+    Server server = CutOffUploadsTest.start(rig, isCutOff);
     var isWriting = new AtomicBoolean();
     var healed = new CompletableFuture<Void>();
     var ingest =
@@ -34,7 +37,11 @@ class CutOffIngestIT extends ServerCase {
     try (var socket = new Socket(url.getHost(), url.getPort())) {
       socket.getOutputStream().write((head.formatted(line.length()) + line).getBytes(UTF_8));
       await(isWriting::get);
-      server.close();
+      if (withItsServer) {
+        isCutOff.set(true);
+      } else {
+        server.close();
+      }
 
       assertThat(socket.getInputStream().readAllBytes()).isEmpty();
     } finally {

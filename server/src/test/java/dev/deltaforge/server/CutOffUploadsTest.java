@@ -47,6 +47,10 @@ class CutOffUploadsTest extends ServerCase {
   }
 
   private Server start() {
+    return start(rig, isCutOff);
+  }
+
+  static Server start(Rig rig, AtomicBoolean isCutOff) {
     Election alone = new SingleServerElection();
     return rig.start(
         (Election)

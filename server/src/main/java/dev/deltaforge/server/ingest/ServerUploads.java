@@ -154,6 +154,11 @@ public final class ServerUploads implements AutoCloseable {
         Roster.TOPIC,
         Roster.Report.class,
         report -> {
+          // An ingest process that reaches only this server is cut off with it.
+          if (election.isCutOff()) {
+            throw new DeltaForgeException(
+                ErrorCode.UNAVAILABLE, "This server is cut off from its cluster.");
+          }
           startTimer();
           return new Roster.Reply(
               roster.hear(report).orElse(null),
