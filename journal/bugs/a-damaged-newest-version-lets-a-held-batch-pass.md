@@ -13,6 +13,6 @@ The first try used the hold wherever there was one. But the restored store then 
 
 **What stays.** That price is still paid in those two cases. And if no run had judged them, there is no hold, so the checks go by that version's sizes. The second is by reading.
 
-**Test.** `SalvageStepsTest.norIsItIfTheNewestVersionIsDamaged`, `norIfNoRunCanComeBetweenASourcesBatches` and `norIfOnlyAReplayBringsThatVersionsBatch`.
+**Test.** `SalvageStepsTest.norIsItIfTheNewestVersionIsDamaged`, `norIfNoRunCanComeBetweenASourcesBatches` and `norIfOnlyAReplayBringsThatVersionsBatch`. `thatVersionsRowsArePublishedMeanwhile` is expected to fail.
 
 **Cost.** With checks and a damaged newest version, up to one run for each batch after the last readable version.

@@ -8,7 +8,7 @@
 
 **Fix.** Such a step has an id of its own. The producer's id keeps the old store's receipt, and counts as accepted once that step is, [as a published batch's does](after-a-salvage-a-repeated-batch-counts-twice.md).
 
-**What stays.** The steps repeat only the last deployment. If the fields have changed more than once since the backup, an old receipt may have the hash of a layout that the restored store never has, and a repeat is still refused. It does not count again under its id.
+**What stays.** The steps repeat only the last deployment. If the fields have changed more than once since the backup, or once since an empty one, an old receipt may have the hash of a layout that the restored store never has, and a repeat is still refused. It does not count again under its id.
 To compare it, the restored store would need the old one's schema versions. That was not tried.
 
 **Test.** `NoisyPagesIT.aRepeatOfAPendingBatchOfNoiseIsADuplicateAfterASalvage`. `aRepeatFromBetweenTwoDeploymentsIsADuplicateAfterASalvage` is expected to fail.

@@ -369,6 +369,16 @@ class SalvageStepsTest extends SourceCase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "one run takes the replay and the held batch",
+      withExceptions = AssertionError.class)
+  void thatVersionsRowsArePublishedMeanwhile() throws IOException {
+    norIfOnlyAReplayBringsThatVersionsBatch();
+
+    assertThat(json("status", restored).get("input_version").asLong()).isGreaterThan(1);
+  }
+
+  @Test
   void norIfOnlyAReplayBringsThatVersionsBatch() throws IOException {
     Path checked = folder.resolve("checked.jar");
     Jars.checkedSizes(checked, Shop.PLAIN);
