@@ -6,6 +6,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A 304 of a page that the store lacked was accepted in silence](a-304-of-a-page-that-the-store-lacks-is-accepted.md)
 - [A CSV header of 0.3.0 stopped a replay](a-csv-header-of-0.3.0-stops-a-replay.md)
 - [A Debezium input never got its new field](a-debezium-input-never-got-its-new-field.md)
+- [A HAVING that is never true was refused](a-having-that-is-never-true-was-refused.md)
 - [A HAVING with two correlated subqueries was refused](a-having-with-two-correlated-subqueries-was-refused.md)
 - [A Hive-style folder was missed from inside, or with a long line](hive-folder-is-missed-from-inside-or-with-a-long-line.md)
 - [A Hudi partition brought back deleted rows](a-hudi-partition-brings-back-deleted-rows.md)
@@ -174,6 +175,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A cutover published a Debezium input's unfilled field](a-cutover-published-a-debezium-inputs-unfilled-field.md)
 - [A cutover without a server took the pending batches along](a-cutover-without-a-server-takes-batches-along.md)
 - [A damaged newest version hid all records from a salvage](a-damaged-newest-version-hides-all-records-from-a-salvage.md)
+- [A damaged newest version let a held batch pass](a-damaged-newest-version-lets-a-held-batch-pass.md)
+- [A damaged newest version let a salvage go backwards](a-damaged-newest-version-lets-a-salvage-go-backwards.md)
 - [A damaged store left its late batches behind](a-damaged-store-leaves-its-late-batches-behind.md)
 - [A data-only restore left a PostgreSQL table stale](a-data-only-restore-leaves-a-postgres-table-stale.md)
 - [A data-only restore was still missed (partly open)](a-data-only-restore-was-still-missed.md)
@@ -214,6 +217,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A fast producer stopped a quiet topic's source for good](a-fast-producer-stops-a-quiet-kafka-source.md)
 - [A field behind a clamping accessor changed in a join](a-field-behind-a-clamping-accessor-changes-in-a-join.md)
 - [A field that is deployed with the upgrade is never filled in](a-field-deployed-with-the-upgrade-is-never-filled.md)
+- [A field that waited at the upgrade still went live unfilled](a-field-that-waited-at-the-upgrade-still-went-live-unfilled.md)
 - [A file that a costly map handed on from afar mixed rows](a-file-that-a-costly-map-hands-on-from-afar-mixes-rows.md)
 - [A file that a costly map handed to a setter mixed rows](a-file-that-a-costly-map-hands-to-a-setter-mixes-rows.md)
 - [A file that a costly map loaded lazily mixed rows](a-file-that-a-costly-map-loads-lazily-mixes-rows.md)
@@ -282,7 +286,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A guarded subquery paired all its rows with all outer keys](a-guarded-subquery-paired-all-rows.md)
 - [A half-closed connection called a sound batch wrong](half-closed-connection-calls-a-sound-batch-wrong.md)
 - [A header could override the method](a-header-overrides-the-method.md)
+- [A header that was too long lost its connection without an answer](a-long-header-is-closed-without-its-answer.md)
 - [A held batch passed together with a published one that a salvage sent again](a-held-batch-passes-with-a-resent-published-one.md)
+- [A hold for a reload never lifted if the old job failed](a-hold-for-a-reload-never-lifted-if-the-old-job-failed.md)
 - [A hold or an outage lets a poison record fail a sound deployment](a-hold-or-an-outage-lets-a-poison-record-fail-a-sound-deployment.md)
 - [A hold that a rollback had closed could be approved](a-closed-hold-can-be-approved.md)
 - [A host that was listed twice passed for a spare](a-host-that-is-listed-twice-passes-for-a-spare.md)
@@ -593,12 +599,14 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A run that found a damaged body still failed after resending](a-run-that-found-a-damaged-body-fails-after-resending.md)
 - [A running server filled a lost entry's slot again, despite its witness](a-running-server-refills-a-lost-entry-despite-its-witness.md)
 - [A salvage after one small lost file wrote no record](a-salvage-after-one-small-lost-file-writes-no-record.md)
+- [A salvage asked for a batch that never was](a-salvage-asks-for-a-batch-that-never-was.md)
 - [A salvage asked for a rollback that could not be made](a-salvage-asks-for-a-rollback-that-cannot-be-made.md)
 - [A salvage asked for an archive that was then refused](a-salvage-asks-for-an-archive-that-is-then-refused.md)
 - [A salvage brought back deleted records](a-salvage-brings-back-deleted-records.md)
 - [A salvage dropped a release or a quarantine by fingerprint](a-salvage-drops-a-release-by-fingerprint.md)
 - [A salvage dropped quarantined records and remembered deletes](a-salvage-drops-quarantined-records-and-remembered-deletes.md)
 - [A salvage dropped the answers that were saved since the backup](a-salvage-drops-the-saved-answers.md)
+- [A salvage forgot a rollback in the log's lost end](a-salvage-forgets-a-rollback-in-the-logs-lost-end.md)
 - [A salvage kept a quarantine that noise had ended](a-salvage-keeps-a-quarantine-that-noise-had-ended.md)
 - [A salvage listed a batch of changes as a snapshot](a-salvage-lists-a-batch-of-changes-as-a-snapshot.md)
 - [A salvage published a batch that a check held](a-salvage-publishes-a-batch-that-a-check-holds.md)
@@ -720,6 +728,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A topic whose snapshot had expired gave part of the table](a-debezium-topic-without-its-start-gives-part-of-the-table.md)
 - [A transient static field mixed rows](a-transient-static-field-mixes-rows.md)
 - [A trial restore made the original's version numbers jump](a-trial-restore-makes-the-originals-version-numbers-jump.md)
+- [A true repeat was refused after a salvage](a-true-repeat-is-refused-after-a-salvage.md)
 - [A user without a name got a folder called `?`](a-user-without-a-name-gets-a-folder-called-question-mark.md)
 - [A user's primary key gave PostgreSQL stale rows](a-users-primary-key-gives-postgres-stale-rows.md)
 - [A user's sort order stopped the Iceberg sink](a-users-sort-order-stopped-the-iceberg-sink.md)
@@ -873,6 +882,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An upgraded server never built its deployment](an-upgraded-server-never-builds-its-deployment.md)
 - [An upgraded store kept a reserve that is too small for HDFS](an-upgraded-store-keeps-a-small-reserve.md)
 - [An upgraded table source brought back skipped rows](an-upgraded-table-source-brings-back-skipped-rows.md)
+- [An upload hung at a machine that was cut off](an-upload-hangs-at-a-machine-that-is-cut-off.md)
 - [An upload without a length was accepted as an empty batch](an-upload-without-a-length-is-an-empty-batch.md)
 - [An upload's result served another job or input](an-uploads-result-serves-another-job-or-input.md)
 - [Another input's receipts, sent as a snapshot, got 500](another-inputs-receipts-as-a-snapshot-get-500.md)
@@ -1139,10 +1149,12 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The repeat of an accepted export was called unaccepted](a-repeated-export-snapshot-is-called-unaccepted.md)
 - [The repeat of an inbox batch was refused during its clean-up](an-inbox-repeat-during-clean-up-is-refused.md)
 - [The resolver of a held `Transformer` mixes rows (open)](a-resolver-of-a-held-transformer-mixes-rows.md)
+- [The retries of a failed stage on Spark were not counted](a-failed-stages-retries-are-not-counted.md)
 - [The run of a replay expired the version of its rollback](the-run-of-a-replay-expires-the-version-of-its-rollback.md)
 - [The runbook's restore let a running producer get ahead](a-restore-lets-a-producer-get-ahead.md)
 - [The sampled check let an unchanged record stop all runs](the-sampled-check-lets-an-unchanged-record-stop-all-runs.md)
 - [The test kit gives one costly map the answers of another](the-test-kit-gives-one-costly-map-the-answers-of-another.md)
+- [The upgrade's reload left a gained field empty](the-upgrades-reload-left-a-gained-field-empty.md)
 - [The watch of `tryFlatMap` guessed](the-watch-of-try-flat-map-guesses.md)
 - [The way back to 0.3.0 left every sink stuck](the-way-back-to-0.3.0-leaves-every-sink-stuck.md)
 - [The way back to an expired version discarded quarantined records](the-way-back-to-an-expired-version-discards-quarantined-records.md)
@@ -1162,12 +1174,14 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Two dots after a link in `HADOOP_CONF_DIR` named another cluster](dot-dot-after-a-link-names-another-hdfs.md)
 - [Two dots after a link that led nowhere named another store](dot-dot-after-a-dead-link-names-another-store.md)
 - [Two fields of one name lost a column](two-fields-of-one-name-lose-a-column.md)
+- [Two folders of a salvage counted as final](two-folders-of-a-salvage-count-as-final.md)
 - [Two modes of Debezium lost digits](two-modes-of-debezium-lost-digits.md)
 - [Two partners without a route to the store stopped all versions](two-partners-without-a-route-to-the-store-stop-all-versions.md)
 - [Two rankings that differ in a cast were taken for one](two-rankings-that-differ-in-a-cast-were-one.md)
 - [Two readers of a result with its own codec stopped all runs](two-readers-of-a-result-with-its-own-codec-stop-all-runs.md)
 - [Two reloads escaped their check](two-reloads-escaped-their-check.md)
 - [Two sinks that loaded at once shared one alias](two-sinks-that-load-at-once-share-one-opensearch-alias.md)
+- [Two split-off servers passed the lead between them](two-split-off-servers-pass-the-lead-between-them.md)
 - [Two table sources on one input cannot be reloaded](two-table-sources-on-one-input-cannot-be-reloaded.md)
 - [URLs that are not UTF-8 shared one key](warc-urls-that-are-not-utf8-share-a-key.md)
 - [Unpacking a release over the last one mixed their classes](an-upgrade-in-place-mixes-two-releases.md)
