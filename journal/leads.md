@@ -10,6 +10,8 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap. A worker held under runs and uploads together, but a server that also has long pages and Kafka sources has not been tried.
 - Read: if the newest version is damaged, and a source has several batches, or a lost one, after the last readable one, [a salvage's checks](bugs/a-damaged-newest-version-lets-a-held-batch-pass.md) go by older sizes, unless a run had been held.
 - Read: the launcher probes once a second, so an ingest process that dies just after the leader has listed it still counts toward giving up.
+- Read: if a `--hold` deployment waits for a Debezium reload [that the old job cannot publish](bugs/a-hold-for-a-reload-never-lifted-if-the-old-job-failed.md), it must be made again without `--hold`.
+- Read: at the upgrade, a Debezium column whose type changes before the source's first event is not noticed, and a SQL job that read `bytea` as text has no type to move to.
 
 ## Limits of the newer parts
 
@@ -32,6 +34,10 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Operating
 
+- Read: two servers that are cut off together from HDFS still hear each other, so [uploads there](bugs/an-upload-hangs-at-a-machine-that-is-cut-off.md) may still wait for minutes.
+- Read: of two servers, one that resigns in a split's first 2 s may take the lead back.
+- Seen: if executors are given `-XX:SharedArchiveFile`, leaders resign in turn and `run` waits. The logs name the option. `-XX:Flags=FILE` seems to break a server's child, and Java 25 crashes at exit under `-XX:AOTCacheOutput`.
+- Seen: a trailer of 200 KB gets 503, and not 431.
 - Read: on HDFS, a slow writer whose try is nearly all one write of over 4 s may lose its turn. On a local disk it kept it.
 - Seen once, [on 500 machines](where-the-time-goes-3.md#what-broke): 105 of a zone's 163 Spark workers took 45 to 125 s to return after a cut of four minutes. A requested full run spent 90 s on erasing what a pin kept. Nine executors died, probably of a lack of memory; their smaller heap has not run at that size.
 - Seen once, on 60 workers with a zone cut off: a new leader's links to 15 sound workers closed within 1.4 s, so Spark took the run. Neither end logged why. Both now do.

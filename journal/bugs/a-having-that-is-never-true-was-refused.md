@@ -14,8 +14,9 @@
 
 ## What stays refused
 
-`RefusalsTest.aNestedRankingOrOuterColumnIsAccepted` has an example of each, and is expected to fail.
+`RefusalsTest.aNestedRankingOrOuterColumnIsAccepted` has an example of each of the first three, and is expected to fail.
 
 - A ranking in a subquery of `HAVING`, or of a window's `ORDER BY`. Calcite's validator looks for `OVER` inside subqueries too, so a fix must replace its checks.
 - An outer column in a subquery of the values of a query whose `HAVING` is never true, if Calcite has lost its name.
 - An outer column in a `HAVING` several subqueries deep, which Calcite fails to translate.
+- `SELECT DISTINCT` under a `HAVING` such as `x > NULL AND COUNT(*) > 1`, on which Calcite fails an assertion. An independent trial met it in 4 of 420 such queries.
