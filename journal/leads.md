@@ -8,7 +8,6 @@ Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issue
 Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap. A worker held under runs and uploads together, but a server that also has long pages and Kafka sources has not been tried.
-- Read: if the newest version is damaged, and a source has several batches, or a lost one, after the last readable one, [a salvage's checks](bugs/a-damaged-newest-version-lets-a-held-batch-pass.md) go by older sizes, unless a run had been held.
 - Read: the launcher probes once a second, so an ingest process that dies just after the leader has listed it still counts toward giving up.
 
 ## Limits of the newer parts

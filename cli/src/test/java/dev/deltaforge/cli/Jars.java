@@ -79,14 +79,17 @@ final class Jars {
 
   /** As {@link #sizes}, with a check that the table loses at most a third of its rows. */
   static void checkedSizes(Path jar, String fields) throws IOException {
+    checkedSizes(jar, fields, "shrinksAtMost(0.34)");
+  }
+
+  static void checkedSizes(Path jar, String fields, String check) throws IOException {
     compile(
         "Sizes",
         jar,
         text ->
             text.replace("@FIELDS@", fields)
                 .replaceFirst(
-                    "(?s)((\\w+)\\.output\\(.*?;)",
-                    "$1 $2.expect(\"large\").shrinksAtMost(0.34);"));
+                    "(?s)((\\w+)\\.output\\(.*?;)", "$1 $2.expect(\"large\")." + check + ";"));
   }
 
   /** Compiles {@code com.example.Fetches}, whose notes have these further fields. */

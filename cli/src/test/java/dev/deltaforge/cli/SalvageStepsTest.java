@@ -398,6 +398,85 @@ class SalvageStepsTest extends SourceCase {
     run("run", restored).failed(1, "would shrink from 4 rows to 2");
   }
 
+  @Test
+  @ExpectedToFail(value = "no file has that version's sizes", withExceptions = AssertionError.class)
+  void norIfNoRunHasJudgedItBesideASourcesBatch() throws IOException {
+    backUpWithACheck("a=1 b=1");
+    take("2.jsonl", "c=1 d=1");
+    json("submit", store, deletes("ab"));
+    loseNewestVersion();
+    JsonNode steps = salvageSteps();
+
+    ((ArrayNode) steps).remove(steps.size() - 1);
+    follow(steps, task -> {});
+    sync(restored, "--replay", OVERWRITE).succeeded();
+
+    run("run", restored).failed(1, "would shrink from 4 rows to 2");
+  }
+
+  @Test
+  @ExpectedToFail(value = "a run comes before each batch", withExceptions = AssertionError.class)
+  void noVersionHasARecordThatWasQuarantinedWhileItWasPending() throws IOException {
+    backUpWithACheck("a=1 b=1");
+    json("submit", store, file("bad=1"));
+    json("quarantine", store, "bad");
+    runAndKeepUploads();
+    loseNewestVersion();
+
+    follow(salvageSteps(), task -> {});
+
+    for (JsonNode version : json("history", restored).findValues("version")) {
+      assertThat(run("get", restored, "large", "--version", version.asLong()).lines())
+          .noneMatch(it -> it.get("id").asText().equals("bad"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "the backup's size counts too", withExceptions = AssertionError.class)
+  void aShrinkThatWasApprovedIsNotHeldAgain() throws IOException {
+    backUpWithACheck("a=1 b=1 c=1 d=1 e=1");
+    json("submit", store, deletes("cde"));
+    approveTheRun();
+    json("submit", store, file("lost=1"));
+    loseUploads();
+    json("submit", store, deletes("b"));
+    JsonNode steps = salvageSteps();
+
+    ((ArrayNode) steps).remove(steps.size() - 1);
+    follow(steps, task -> {});
+
+    run("run", restored).failed(1, "would shrink from 2 rows to 1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "no step brings an approval", withExceptions = AssertionError.class)
+  void rowsThatWereApprovedAreNotHeldAgain() throws IOException {
+    Path checked = folder.resolve("checked.jar");
+    Jars.checkedSizes(checked, Shop.PLAIN, "isEmpty()");
+    json("deploy", store, "--jar", checked, "--wait");
+    json("backup", store, backup);
+    json("submit", store, file("a=1"));
+    approveTheRun();
+
+    salvage(task -> {});
+
+    assertThat(published(restored)).isEqualTo("a=1");
+  }
+
+  private void backUpWithACheck(String items) throws IOException {
+    Path checked = folder.resolve("checked.jar");
+    Jars.checkedSizes(checked, Shop.PLAIN);
+    json("deploy", store, "--jar", checked);
+    take("1.jsonl", items);
+    json("backup", store, backup);
+  }
+
+  private void approveTheRun() {
+    run("run", store).failed(1, "A check holds");
+    json("approve", store, "--hold", json("status", store).at("/holds/0/id").asText());
+    json("run", store);
+  }
+
   /** A server would have left them for its next clean-up. */
   private void runAndKeepUploads() throws IOException {
     Map<Path, byte[]> uploads = new HashMap<>();
@@ -976,6 +1055,43 @@ class SalvageStepsTest extends SourceCase {
     salvageWithoutUploads(task -> {});
 
     assertThat(synced(restored)).isEqualTo("a=1 b=2");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the replay starts at the backup", withExceptions = AssertionError.class)
+  void itLeavesOutAFileThatWasRolledBackAndSkipped() throws IOException {
+    rollBackAWrongFile();
+    synced(store, "--skip");
+    take("3.jsonl", "c=3");
+    Folders.damage(store.resolve("input"));
+
+    List<String> tasks = follow(salvageSteps(), task -> {});
+
+    boolean reloads = tasks.stream().anyMatch(it -> it.contains("--reload"));
+    assertThat(synced(restored, reloads ? "--reload" : "--replay", OVERWRITE))
+        .isEqualTo("a=1 b=2 c=3");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the step names no rollback", withExceptions = AssertionError.class)
+  void itsStepSaysIfARollbackStillWaitsForAnAnswer() throws IOException {
+    rollBackAWrongFile();
+    Folders.damage(store.resolve("input"));
+
+    assertThat(follow(salvageSteps(), task -> {})).anyMatch(it -> it.contains("--corrected"));
+
+    write("wrong.jsonl", "c=3");
+    assertThat(synced(restored, "--replay", "--corrected=wrong.jsonl", OVERWRITE))
+        .isEqualTo("a=1 b=2 c=3");
+  }
+
+  private void rollBackAWrongFile() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    take("2.jsonl", "b=2");
+    take("wrong.jsonl", "a=666");
+    json("rollback", store, "--to", 2);
+    json("run", store);
   }
 
   @Test
