@@ -1058,7 +1058,6 @@ class SalvageStepsTest extends SourceCase {
   }
 
   @Test
-  @ExpectedToFail(value = "the replay starts at the backup", withExceptions = AssertionError.class)
   void itLeavesOutAFileThatWasRolledBackAndSkipped() throws IOException {
     rollBackAWrongFile();
     synced(store, "--skip");
@@ -1073,7 +1072,6 @@ class SalvageStepsTest extends SourceCase {
   }
 
   @Test
-  @ExpectedToFail(value = "the step names no rollback", withExceptions = AssertionError.class)
   void itsStepSaysIfARollbackStillWaitsForAnAnswer() throws IOException {
     rollBackAWrongFile();
     Folders.damage(store.resolve("input"));
@@ -1083,6 +1081,20 @@ class SalvageStepsTest extends SourceCase {
     write("wrong.jsonl", "c=3");
     assertThat(synced(restored, "--replay", "--corrected=wrong.jsonl", OVERWRITE))
         .isEqualTo("a=1 b=2 c=3");
+  }
+
+  @Test
+  void aSkipThatAnswersTheBackupsRollbackNeedsNoReload() throws IOException {
+    rollBackAWrongFile();
+    backup = folder.resolve("later");
+    json("backup", store, backup);
+    synced(store, "--skip");
+    take("3.jsonl", "c=3");
+    Folders.damage(store.resolve("input"));
+
+    assertThat(follow(salvageSteps(), task -> {})).noneMatch(it -> it.contains("--reload"));
+
+    assertThat(published(restored)).isEqualTo("a=1 b=2 c=3");
   }
 
   private void rollBackAWrongFile() throws IOException {

@@ -149,11 +149,17 @@ record OvertakenSources(
             .map(Salvage.Lacking::id)
             .findFirst();
     SourcePosition base = copy.or(() -> restored.sources().of(name)).orElseGet(() -> unread(at));
-    if (since.stream().anyMatch(it -> isRewind(name, it) && (retakesAll || it.files().isEmpty()))) {
+    if (at.paused() != null) {
+      steps.task(
+          "The source '%s' was paused already, as by a rollback. The next step also takes again what was undone, so first correct what was wrong. Name a folder's corrected files with --corrected."
+              .formatted(name));
+    }
+    SourcePoint from = retakesAll ? reflected(name) : before(name, since.get(0));
+    if (since.stream().anyMatch(it -> isRewind(name, it) && (retakesAll || it.files().isEmpty()))
+        || copy.filter(it -> hasSkippedAfter(from, it)).isPresent()) {
       end(name, base, steps);
       return;
     }
-    SourcePoint from = retakesAll ? reflected(name) : before(name, since.get(0));
     // A rollback may have gone back further than the backup.
     boolean isPausedEarlier =
         retakesAll && base.paused() != null && base.paused().step() < from.step();
@@ -162,7 +168,7 @@ record OvertakenSources(
       steps.task(
           "The source '%s' has been removed, but some of what it took is lost. To get that, add it again, run `source sync --replay --confirm overwrite`, which may also take what is newer, and remove it."
               .formatted(name));
-    } else if (other.isEmpty() && !hasUnnamed) {
+    } else if (other.isEmpty() && !hasUnnamed && at.paused() == null) {
       steps.replay(name);
       if (at.prefix().equals(OF_FOLDERS) && copy.isPresent()) {
         postponeLastBatches(name, steps);
@@ -174,6 +180,16 @@ record OvertakenSources(
                   name,
                   at.input(),
                   other.filter(it -> !hasUnnamed).map("'%s'"::formatted).orElse("the backup")));
+    }
+  }
+
+  /** A replay leaves out only what was skipped from its start, and a reload all that was. */
+  private boolean hasSkippedAfter(SourcePoint start, SourcePosition copy) {
+    try (var marks = new SourceMarks(restored.storage(), copy.marks())) {
+      return marks.history(SourceMarks.SKIP).stream()
+          .filter(it -> !it.value().isEmpty())
+          .map(it -> it.step() - 1)
+          .anyMatch(read -> read > start.step() && !start.pausedAfter().contains(read));
     }
   }
 

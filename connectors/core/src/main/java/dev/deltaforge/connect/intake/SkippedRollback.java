@@ -22,8 +22,7 @@ import java.util.stream.Stream;
  * @param to how far the source had read
  */
 record SkippedRollback(long from, SourcePoint to) {
-  /** No file's path begins so. */
-  static final String MARK = "/skip";
+  static final String MARK = SourceMarks.SKIP;
 
   /** Has the last step that had no batch. No version records such a step. */
   static final String NOTE = "/note";

@@ -33,6 +33,9 @@ public final class SourceMarks implements AutoCloseable {
   /** Begins the key of a mark that has its newest value at every step. Merges drop the others. */
   public static final String LASTING = "/~";
 
+  /** The key of a step that went on without what a rollback undid. No file's path begins so. */
+  public static final String SKIP = "/skip";
+
   private static final String PREFIX = "marks.";
   private static final long NEWEST = Long.MAX_VALUE;
 
