@@ -6,6 +6,6 @@
 
 **Cause.** With checks, [a run comes before each batch](a-damaged-newest-version-lets-a-held-batch-pass.md) that may have been the first pending one, and so before a quarantine too.
 
-**Why it stays.** Only the damaged version said whether the record had been published. If it had, the checks need that run to judge the quarantine. Each such version reflects a start of the log, as the old store's might have.
+**Why it stays.** Only the damaged version said whether the record had been published. If it had, the checks need that run to judge the quarantine. Each such version reflects a start of the log, as the old store's might have. The step that announces those runs now says to go on if one fails on a record.
 
 **Test.** `SalvageStepsTest.noVersionHasARecordThatWasQuarantinedWhileItWasPending` is expected to fail.

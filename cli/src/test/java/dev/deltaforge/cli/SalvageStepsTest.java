@@ -432,7 +432,6 @@ class SalvageStepsTest extends SourceCase {
   }
 
   @Test
-  @ExpectedToFail(value = "the backup's size counts too", withExceptions = AssertionError.class)
   void aShrinkThatWasApprovedIsNotHeldAgain() throws IOException {
     backUpWithACheck("a=1 b=1 c=1 d=1 e=1");
     json("submit", store, deletes("cde"));

@@ -55,17 +55,23 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
    */
   record Passed(String job, Map<String, RecentSizes> sizes, Set<String> approvedTables) {}
 
-  /** The largest recent sizes of a salvaged store's tables, which count after so many batches. */
-  record Salvaged(long after, Map<String, Long> largest) {}
+  /**
+   * The largest recent sizes of a salvaged store's tables, which count after so many batches.
+   *
+   * @param areNewest whether its next run would have gone by them, so that they replace the
+   *     backup's
+   */
+  record Salvaged(long after, Map<String, Long> largest, boolean areNewest) {}
 
   /**
    * Has the losses that add up in an old store's state go on doing so in the restored store.
    *
    * @param published that store's newest tables, whose sizes no note has yet
    * @param held as {@link Holds#sizesJudgedAfter}, if those tables are lost
+   * @param isNewest whether the state has the input of those tables
    */
   public static void salvage(
-      State old, List<Table> published, Map<String, Long> held, Store restored) {
+      State old, List<Table> published, Map<String, Long> held, boolean isNewest, Store restored) {
     Map<String, Long> largest = new HashMap<>(held);
     PASSED
         .readFrom(old)
@@ -77,7 +83,7 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
     }
     restored.storage().deleteForReuse(SALVAGED);
     if (!largest.isEmpty()) {
-      byte[] json = SavedJson.write(new Salvaged(restored.accepted(), largest));
+      byte[] json = SavedJson.write(new Salvaged(restored.accepted(), largest, isNewest));
       restored.storage().putIfAbsent(SALVAGED, EntryFile.encode(0, 0, json, new byte[0]));
     }
   }
@@ -137,9 +143,7 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
     for (Check check : job.graph().checks()) {
       Table table = named(check.table(), tables).orElseThrow();
       if (check instanceof Check.ShrinksAtMost limit) {
-        RecentSizes sizes =
-            sizesBefore(table.name(), before)
-                .with(salvagedSize(table, inputVersion), Instant.now());
+        RecentSizes sizes = withSalvaged(sizesBefore(table.name(), before), table, inputVersion);
         OptionalLong approved = approvals.sizeOf(table);
         if (approved.isPresent() && shrinkage(table, sizes.largest(), limit.share()).isPresent()) {
           // An approved size replaces all the earlier ones.
@@ -202,12 +206,16 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
         .orElse(new Passed(version.job(), Map.of(), Set.of()));
   }
 
-  /** Only the version that takes a salvage's first batch has one. For others it is 0. */
-  private long salvagedSize(Table table, long inputVersion) {
+  /** Only the version that takes a salvage's first batch gets other sizes. */
+  private RecentSizes withSalvaged(RecentSizes own, Table table, long inputVersion) {
     return Damage.unlessDamaged(this::readSalvaged)
         .filter(it -> base.inputVersion() <= it.after && it.after < inputVersion)
-        .map(it -> it.largest.get(table.name()))
-        .orElse(0L);
+        .filter(it -> it.largest.containsKey(table.name()))
+        .map(
+            it ->
+                (it.areNewest ? RecentSizes.NONE : own)
+                    .with(it.largest.get(table.name()), Instant.now()))
+        .orElse(own);
   }
 
   private Salvaged readSalvaged() {

@@ -263,7 +263,7 @@ public record Salvage(Store old, Store restored, Path folder) {
     if (base.isPresent()) {
       passOnWhatNoBatchBrings(base.get(), head, held);
     } else if (!held.isEmpty()) {
-      Checks.salvage(State.EMPTY, List.of(), held, restored);
+      Checks.salvage(State.EMPTY, List.of(), held, /* isNewest= */ false, restored);
     }
     // So the checks judge the later batches by the old store's tables, and not by the backup's.
     Set<Long> afterRuns = new TreeSet<>();
@@ -275,7 +275,7 @@ public record Salvage(Store old, Store restored, Path folder) {
     }
     if (head.isEmpty() && !afterRuns.isEmpty()) {
       steps.task(
-          "Runs come between the next batches, since the old store's newest version is damaged. If a check holds any but the last run, approve nothing yet, and go on.");
+          "Runs come between the next batches, since the old store's newest version is damaged. If any but the last run is held or fails on a record, approve nothing yet, and go on.");
     }
     Map<String, Optional<NoisyQuarantines>> noisy = new TreeMap<>();
     for (var numbered : batches.tailMap(covered, false).entrySet()) {
@@ -488,7 +488,8 @@ public record Salvage(Store old, Store restored, Path folder) {
     // A base beyond the newest version is that of a pending rollback.
     List<Table> published =
         head.filter(it -> base.upTo <= it.inputVersion()).map(Version::tables).orElse(List.of());
-    Checks.salvage(base.state, published, held, restored);
+    boolean isNewest = head.filter(it -> base.upTo == it.inputVersion()).isPresent();
+    Checks.salvage(base.state, published, held, isNewest, restored);
     if (old.partitions() == restored.partitions()) {
       Damage.unlessDamaged(() -> Jobs.current(old))
           .ifPresent(job -> SavedAnswers.salvage(old, base.state, job, restored));
