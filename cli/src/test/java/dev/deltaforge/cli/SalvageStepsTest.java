@@ -2,6 +2,7 @@ package dev.deltaforge.cli;
 
 import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -629,6 +630,26 @@ class SalvageStepsTest extends SourceCase {
     run("submit", restored, file("b=1"), "--id=first");
 
     assertThat(published(restored)).isEqualTo("a=1 b=2");
+  }
+
+  @Test
+  @ExpectedToFail(value = "that entry had no batch", withExceptions = AssertionError.class)
+  void aSecondSalvageWarnsIfTheEntryOfTheFirstsIdsIsLost() throws IOException {
+    take("1.jsonl", "a=1");
+    json("backup", store, backup);
+    json("submit", store, file("b=1"), "--id=first");
+    publish(store, "b=2");
+    salvage(task -> {});
+    for (Path entry : Folders.files(restored.resolve("logs/batches"))) {
+      if (Files.readString(entry, ISO_8859_1).contains("\"first\"")) {
+        Files.write(entry, new byte[0]);
+      }
+    }
+    store = restored;
+    restored = folder.resolve("again");
+    Files.move(folder.resolve("out"), folder.resolve("first-out"));
+
+    assertThat(follow(salvageSteps(), task -> {})).anyMatch(it -> it.contains("repeat no batch"));
   }
 
   @ParameterizedTest
