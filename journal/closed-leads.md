@@ -27,6 +27,9 @@ Suspicions that were followed up and changed nothing, each with its reason. [The
 
 ## Tried, and held
 
+- Lines that end as a salvage's `_deltaforge_sent` does, in stores that were never salvaged: 200 records of up to 3 MB, with that field declared or not, with `readAs`, CRLF, repeats and quarantines. Every table was right.
+- After a second salvage from the same backup, or a plain restore of a salvaged store, a repeat of the first store's batch is still a duplicate, [unless its entry is lost](bugs/a-second-salvage-loses-the-firsts-ids-in-silence.md).
+- `webindex` with `noise=ignore` matched a model of random fetches, revisits, 304s, snapshots, quarantines and rollbacks across two salvages with pending batches. No revisit confirmed a wrong page. The pending batches had no revisits.
 - If the live job can never load again, the newest job publishes through an ordinary run. By reading, its checks still apply. One that was deployed with `--hold` publishes nothing (`ReleasedStoresTest.aHeldJobDoesNotReplaceARefusedOneUnasked`).
 - A constructor that loops only when it is read back escapes the record's budget, but not the limit on a stuck call. With a budget of 1 s the run failed after 30 s, named the key, and replaced its worker. Like any stuck call, it is quarantined only by hand.
 - By reading only: a probe of a scratch disk needs no deadline. One that hangs withholds its worker's heartbeat or report, as one that fails does, and `DiskWatchdog` ends each process that runs tasks.

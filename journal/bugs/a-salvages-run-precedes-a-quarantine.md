@@ -3,6 +3,7 @@
 **Found by** an independent trial of the salvage.
 
 **How it showed.** The old store had quarantined a pending record, and its newest version was damaged. A run among the steps published that record, in a version that stays readable. If it was a poison record, that step failed, and the later ones still led to the right tables.
+An automatic quarantine in that version is no step at all, so the last run fails on its record, which must be quarantined again.
 
 **Cause.** With checks, [a run comes before each batch](a-damaged-newest-version-lets-a-held-batch-pass.md) that may have been the first pending one, and so before a quarantine too.
 
