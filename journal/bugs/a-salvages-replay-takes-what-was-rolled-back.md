@@ -17,4 +17,4 @@ A source that was paused already is never replayed by a command of the steps, an
 
 **Test.** `SalvageStepsTest.itLeavesOutAFileThatWasRolledBackAndSkipped` and `itsStepSaysIfARollbackStillWaitsForAnAnswer`. `aSkipThatAnswersTheBackupsRollbackNeedsNoReload` bounds the fix.
 
-**Cost.** A reload needs all of the folder's files, and asks before it deletes another writer's records. If the marks are lost too, nothing says which files were skipped.
+**Cost.** A reload needs all of the folder's files, and deletes another writer's records. The step now says so, since the reload's own question names only the salvage's batch. If the marks are lost too, nothing says which files were skipped.

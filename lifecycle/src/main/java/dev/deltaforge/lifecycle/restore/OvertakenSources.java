@@ -257,7 +257,7 @@ record OvertakenSources(
   private void end(String name, SourcePosition at, ResendSteps steps) {
     move(name, at.lostFor("a salvage has given its input later rows"), null);
     steps.task(
-        "The source '%s' no longer knows which rows '%s' has. Resume it with `source sync --reload`."
+        "The source '%s' no longer knows which rows '%s' has. Resume it with `source sync --reload --confirm overwrite`. That deletes the records of any other writer of that input, which must then send them again under new ids."
             .formatted(name, at.input()));
   }
 
