@@ -613,7 +613,10 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A salvage quarantined the correction of a record](a-salvage-quarantines-the-correction-of-a-record.md)
 - [A salvage said to deploy a cancelled job](a-salvage-says-to-deploy-a-cancelled-job.md)
 - [A salvage skipped published batches if the log ended at the backup](a-salvage-skips-published-batches-if-the-log-ends-at-the-backup.md)
+- [A salvage was held for what had been approved](a-salvage-holds-what-was-approved.md)
+- [A salvage's replay took what had been rolled back](a-salvages-replay-takes-what-was-rolled-back.md)
 - [A salvage's replay undid a later batch, or named a removed source](a-salvages-replay-undoes-a-later-batch.md)
+- [A salvage's run comes between a record and its quarantine](a-salvages-run-precedes-a-quarantine.md)
 - [A salvage's steps, taken again, dropped the pending batches](a-salvages-steps-taken-again-drop-the-pending-batches.md)
 - [A saved record came back changed](a-saved-record-comes-back-changed.md)
 - [A scan of the job's jars finds nothing](a-scan-of-the-jobs-jars-finds-nothing.md)
@@ -625,6 +628,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A second outage ended a long request at once](second-outage-ends-a-long-request-at-once.md)
 - [A second replay brings back what the operator skipped](a-second-replay-brings-back-what-the-operator-skipped.md)
 - [A second replay publishes a held batch](a-second-replay-publishes-a-held-batch.md)
+- [A second salvage loses the first one's ids in silence](a-second-salvage-loses-the-firsts-ids-in-silence.md)
 - [A second server kept a sink from ever loading](a-second-server-keeps-a-sink-from-ever-loading.md)
 - [A second wrong clock lets a table shrink unheld](a-second-wrong-clock-lets-a-table-shrink-unheld.md)
 - [A secret in a URL was saved in the store](a-secret-in-a-url-is-saved-in-the-store.md)
