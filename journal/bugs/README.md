@@ -628,7 +628,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A second outage ended a long request at once](second-outage-ends-a-long-request-at-once.md)
 - [A second replay brings back what the operator skipped](a-second-replay-brings-back-what-the-operator-skipped.md)
 - [A second replay publishes a held batch](a-second-replay-publishes-a-held-batch.md)
-- [A second salvage loses the first one's ids in silence](a-second-salvage-loses-the-firsts-ids-in-silence.md)
+- [A second salvage lost the first one's ids in silence](a-second-salvage-loses-the-firsts-ids-in-silence.md)
 - [A second server kept a sink from ever loading](a-second-server-keeps-a-sink-from-ever-loading.md)
 - [A second wrong clock lets a table shrink unheld](a-second-wrong-clock-lets-a-table-shrink-unheld.md)
 - [A secret in a URL was saved in the store](a-secret-in-a-url-is-saved-in-the-store.md)

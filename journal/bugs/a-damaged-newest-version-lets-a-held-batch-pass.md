@@ -11,8 +11,10 @@
 No run can come between two batches of one source, and a second trial showed that none follows a batch which only a replay brings. In those cases a hold on the damaged version supplies the size by which it was judged, and one run takes all the steps' batches.
 The first try used the hold wherever there was one. But the restored store then has only the backup's version until the hold is approved or a batch corrects it, and a rollback would discard all that was salvaged.
 
-**What stays.** That price is still paid in those two cases. And if no run had judged them, there is no hold, so the checks go by older sizes: a trial of the salvage saw a pending delete take 1,000 rows to 600 unasked, which the old store's twin held. A fix needs the damaged version's sizes, or a replay that stops at each of its source's batches, and was not tried.
+If no run had judged those batches, there is no hold either, and a third trial saw a pending delete take 1,000 rows to 600 unasked. No file has the size then, so each check of a shrink holds the salvage's run until the operator approves its sizes.
 
-**Test.** `SalvageStepsTest.norIsItIfTheNewestVersionIsDamaged`, `norIfNoRunCanComeBetweenASourcesBatches` and `norIfOnlyAReplayBringsThatVersionsBatch`. `thatVersionsRowsArePublishedMeanwhile` and `norIfNoRunHasJudgedItBesideASourcesBatch` are expected to fail.
+**What stays.** That price is still paid in those two cases, and without a hold also if no batch is bad.
+
+**Test.** `SalvageStepsTest.norIsItIfTheNewestVersionIsDamaged`, `norIfNoRunCanComeBetweenASourcesBatches`, `norIfOnlyAReplayBringsThatVersionsBatch` and `norIfNoRunHasJudgedItBesideASourcesBatch`. `thatVersionsRowsArePublishedMeanwhile` is expected to fail.
 
 **Cost.** With checks and a damaged newest version, up to one run for each batch after the last readable version.

@@ -400,7 +400,6 @@ class SalvageStepsTest extends SourceCase {
   }
 
   @Test
-  @ExpectedToFail(value = "no file has that version's sizes", withExceptions = AssertionError.class)
   void norIfNoRunHasJudgedItBesideASourcesBatch() throws IOException {
     backUpWithACheck("a=1 b=1");
     take("2.jsonl", "c=1 d=1");
@@ -412,7 +411,12 @@ class SalvageStepsTest extends SourceCase {
     follow(steps, task -> {});
     sync(restored, "--replay", OVERWRITE).succeeded();
 
-    run("run", restored).failed(1, "would shrink from 4 rows to 2");
+    run("run", restored).failed(1, "would have 2 rows, and its size before the salvage is lost");
+    json("approve", restored, "--hold", json("status", restored).at("/holds/0/id").asText());
+    json("run", restored);
+    assertThat(published(restored)).isEqualTo("c=1 d=1");
+    json("submit", restored, deletes("cd"));
+    run("run", restored).failed(1, "would shrink from 2 rows to 0");
   }
 
   @Test
@@ -633,7 +637,6 @@ class SalvageStepsTest extends SourceCase {
   }
 
   @Test
-  @ExpectedToFail(value = "that entry had no batch", withExceptions = AssertionError.class)
   void aSecondSalvageWarnsIfTheEntryOfTheFirstsIdsIsLost() throws IOException {
     take("1.jsonl", "a=1");
     json("backup", store, backup);

@@ -60,8 +60,9 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
    *
    * @param areNewest whether its next run would have gone by them, so that they replace the
    *     backup's
+   * @param areUnknown whether its tables may have been larger, so that only an operator can judge
    */
-  record Salvaged(long after, Map<String, Long> largest, boolean areNewest) {}
+  record Salvaged(long after, Map<String, Long> largest, boolean areNewest, boolean areUnknown) {}
 
   /**
    * Has the losses that add up in an old store's state go on doing so in the restored store.
@@ -81,9 +82,20 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
     for (Table table : published) {
       largest.computeIfPresent(table.name(), (name, rows) -> Math.max(rows, table.digest().rows()));
     }
+    save(new Salvaged(restored.accepted(), largest, isNewest, /* areUnknown= */ false), restored);
+  }
+
+  /** Has each check of a shrink hold the salvage, since the old store's sizes are lost. */
+  public static void salvageWithoutSizes(Store restored) {
+    save(
+        new Salvaged(restored.accepted(), Map.of(), /* areNewest= */ false, /* areUnknown= */ true),
+        restored);
+  }
+
+  private static void save(Salvaged sizes, Store restored) {
     restored.storage().deleteForReuse(SALVAGED);
-    if (!largest.isEmpty()) {
-      byte[] json = SavedJson.write(new Salvaged(restored.accepted(), largest, isNewest));
+    if (sizes.areUnknown || !sizes.largest.isEmpty()) {
+      byte[] json = SavedJson.write(sizes);
       restored.storage().putIfAbsent(SALVAGED, EntryFile.encode(0, 0, json, new byte[0]));
     }
   }
@@ -143,9 +155,16 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
     for (Check check : job.graph().checks()) {
       Table table = named(check.table(), tables).orElseThrow();
       if (check instanceof Check.ShrinksAtMost limit) {
-        RecentSizes sizes = withSalvaged(sizesBefore(table.name(), before), table, inputVersion);
+        Optional<Salvaged> salvaged = salvagedFor(inputVersion);
+        RecentSizes sizes = withSalvaged(sizesBefore(table.name(), before), table, salvaged);
         OptionalLong approved = approvals.sizeOf(table);
-        if (approved.isPresent() && shrinkage(table, sizes.largest(), limit.share()).isPresent()) {
+        boolean isUnknown = salvaged.filter(Salvaged::areUnknown).isPresent();
+        if (isUnknown && approved.isEmpty()) {
+          failed.add(ofUnknownSize(table));
+          continue;
+        }
+        if (approved.isPresent()
+            && (isUnknown || shrinkage(table, sizes.largest(), limit.share()).isPresent())) {
           // An approved size replaces all the earlier ones.
           sizes = RecentSizes.NONE.with(approved.getAsLong(), Instant.now());
         }
@@ -207,9 +226,25 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
   }
 
   /** Only the version that takes a salvage's first batch gets other sizes. */
-  private RecentSizes withSalvaged(RecentSizes own, Table table, long inputVersion) {
+  private Optional<Salvaged> salvagedFor(long inputVersion) {
     return Damage.unlessDamaged(this::readSalvaged)
-        .filter(it -> base.inputVersion() <= it.after && it.after < inputVersion)
+        .filter(it -> base.inputVersion() <= it.after && it.after < inputVersion);
+  }
+
+  private static FailedCheck ofUnknownSize(Table table) {
+    long rows = table.digest().rows();
+    String message =
+        String.format(
+            Locale.ROOT,
+            "The table '%s' would have %,d rows, and its size before the salvage is lost. Approve it once that is right, since a rollback discards all that was salvaged.",
+            table.name(),
+            rows);
+    return new FailedCheck(table.name(), rows, rows, table.digest().hex(), message, List.of());
+  }
+
+  private static RecentSizes withSalvaged(
+      RecentSizes own, Table table, Optional<Salvaged> salvaged) {
+    return salvaged
         .filter(it -> it.largest.containsKey(table.name()))
         .map(
             it ->

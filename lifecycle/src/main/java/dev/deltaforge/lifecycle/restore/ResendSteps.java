@@ -39,6 +39,8 @@ import java.util.stream.Stream;
  * Each command that sends a batch has an id, so the steps can be taken again from the top.
  */
 public final class ResendSteps {
+  static final String ID_PREFIX = "salvage-";
+
   private static final int KEYS_A_COMMAND = 100;
 
   private final String store;
@@ -272,7 +274,7 @@ public final class ResendSteps {
   }
 
   static String newId() {
-    return "salvage-" + UUID.randomUUID();
+    return ID_PREFIX + UUID.randomUUID();
   }
 
   /** The first command takes the id, if there is one. */

@@ -2,6 +2,7 @@ package dev.deltaforge.lifecycle.restore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.api.graph.Check;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.input.SalvagedNoise;
 import dev.deltaforge.engine.job.InputFunction;
@@ -61,6 +62,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -246,6 +248,11 @@ public record Salvage(Store old, Store restored, Path folder) {
             .filter(it -> !it.content().equals(SourceMove.ALONE))
             .toList();
     spendIds(sources.ofProducers(withLostIds(settled, steps)), steps);
+    if (old.history().hasLostEntries()
+        && receipts.stream().anyMatch(it -> it.id().startsWith(ResendSteps.ID_PREFIX))) {
+      steps.task(
+          "Have the producers repeat no batch that they sent before the earlier salvage. A lost entry may have had its id, so a repeat would count again and undo later batches.");
+    }
     announceNoise(base, steps);
     long published = Math.max(covered, head.map(Version::inputVersion).orElse(0L));
     // Nothing says at which batch a damaged version ended.
@@ -265,9 +272,22 @@ public record Salvage(Store old, Store restored, Path folder) {
     } else if (!held.isEmpty()) {
       Checks.salvage(State.EMPTY, List.of(), held, /* isNewest= */ false, restored);
     }
+    boolean lacksSizes =
+        head.isEmpty()
+            && held.isEmpty()
+            && hasCheck(it -> it instanceof Check.ShrinksAtMost)
+            && (ends.stream().anyMatch(sources::areDividedAt)
+                || batches.tailMap(covered, false).descendingMap().values().stream()
+                    .skip(1)
+                    .anyMatch(sources::isLeftToASource));
+    if (lacksSizes) {
+      Checks.salvageWithoutSizes(restored);
+      steps.task(
+          "A check will hold the last run, since only the damaged version had the tables' sizes. Approve it if its sizes are right.");
+    }
     // So the checks judge the later batches by the old store's tables, and not by the backup's.
     Set<Long> afterRuns = new TreeSet<>();
-    if (held.isEmpty() && hasChecks()) {
+    if (held.isEmpty() && !lacksSizes && hasChecks()) {
       ends.stream()
           .map(it -> batches.higherKey(sources.areDividedAt(it) ? lastCovered : it))
           .filter(it -> it != null && (!records.isEmpty() || batches.lowerKey(it) != null))
@@ -497,9 +517,14 @@ public record Salvage(Store old, Store restored, Path folder) {
   }
 
   private boolean hasChecks() {
+    return hasCheck(any -> true);
+  }
+
+  private boolean hasCheck(Predicate<Check> kind) {
     return Stream.of(old, restored)
         .flatMap(it -> Damage.unlessDamaged(() -> Jobs.current(it).graph().checks()).stream())
-        .anyMatch(it -> !it.isEmpty());
+        .flatMap(List::stream)
+        .anyMatch(kind);
   }
 
   /** Returns whether readers may have seen a later version of the very input of the backup. */
