@@ -34,13 +34,15 @@ Java 25 does the same as 17 with the dynamic archive, in five runs of five. We h
 | Put our jars on the boot class path | The guard and the job's loader tell code apart by its loader |
 | An archive of only the JDK's classes | Two of the four earlier crashes were in those, and they are a fifth of what our archive added. Not timed |
 
-**The cost.** An unpacked distribution's commands never had an archive. In a source tree, on 7 cores and a store of 2,000 pages, the second of two runs:
+**The cost.** An unpacked distribution's commands never had an archive. In a source tree, `f1f3c5101` and `27cc1f92c` took turns three times on an idle machine of 32 cores, with `webindex` on 20,000 pages:
 
-| command | with | without |
+| seconds | with | without |
 | --- | --- | --- |
-| `status` | 0.5 s, 1.0 core-s | 0.9 s, 1.5 core-s |
-| `submit` | 1.1 s, 2.3 core-s | 1.6 s, 3.2 core-s |
-| `run`, with nothing pending | 1.3 s, 3.3 core-s | 1.9 s, 4.7 core-s |
+| `status` | 0.8 to 0.9 | 1.0 to 1.2 |
+| `submit` of a tick | 1.4 to 1.5 | 1.8 to 2.2 |
+| its `run`, which starts two JVMs | 3.4 to 3.5 | 4.2 to 4.6 |
+| all nine commands, from `init` to `verify` | 22.2 to 23.1 | 27.0 to 28.6 |
+| their core-seconds | 125 to 130 | 134 to 135 |
 
 Executors lose [a quarter off their start](cold-workers.md#an-archive-of-classes), which was 4 s after a leader's death on seven workers. All runs on 500 machines had that archive, and none was repeated without it.
-In return, a worker's first start is 25 s shorter, and so is a source tree's first use by one demo.
+In return, a worker's first start is 25 s shorter, and a source tree's first use was 20 s shorter, once.

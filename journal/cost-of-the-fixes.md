@@ -71,3 +71,4 @@ Both use 8 cores. All six runs had the same digests, and stores of the same size
 
 So on one machine a refresh costs 2 to 7% more CPU. The builds vary by a quarter from round to round, and their ranges overlap, so three rounds neither show nor rule out that a web build costs a sixth more. We did not look for which fix costs what.
 These loads have no noise, no source and no cluster. [The targets for speed](speed-targets.md) have what was measured there.
+Since then, [commands in a source tree and executors start more slowly](class-archives.md).

@@ -11,4 +11,4 @@
 
 **Test.** `HookInstallerTest.aJvmWithAnArchiveOfClassesIsRefused`. Through that refusal, every test of a real command fails if the script gets an archive again. The two tests of the archives went with them.
 
-**Cost.** About half a second for each command in a source tree, and a slower start of executors on over five machines.
+**Cost.** Up to a second for each command in a source tree, which is a quarter on a small store, and a slower start of executors on over five machines.
