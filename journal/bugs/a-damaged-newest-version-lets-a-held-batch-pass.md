@@ -12,9 +12,10 @@ No run can come between two batches of one source, and a second trial showed tha
 The first try used the hold wherever there was one. But the restored store then has only the backup's version until the hold is approved or a batch corrects it, and a rollback would discard all that was salvaged.
 
 If no run had judged those batches, there is no hold either, and a third trial saw a pending delete take 1,000 rows to 600 unasked. No file has the size then, so each check of a shrink holds the salvage's run until the operator approves its sizes.
+A trial of that fix showed that a hold has only the sizes of the tables that failed, so the rule goes by each table.
 
 **What stays.** That price is still paid in those two cases, and without a hold also if no batch is bad.
 
-**Test.** `SalvageStepsTest.norIsItIfTheNewestVersionIsDamaged`, `norIfNoRunCanComeBetweenASourcesBatches`, `norIfOnlyAReplayBringsThatVersionsBatch` and `norIfNoRunHasJudgedItBesideASourcesBatch`. `thatVersionsRowsArePublishedMeanwhile` is expected to fail.
+**Test.** `SalvageStepsTest.norIsItIfTheNewestVersionIsDamaged`, `norIfNoRunCanComeBetweenASourcesBatches`, `norIfOnlyAReplayBringsThatVersionsBatch`, `norIfNoRunHasJudgedItBesideASourcesBatch` and `norIfTheOldHoldHasOnlyAnotherTablesSize`. `thatVersionsRowsArePublishedMeanwhile` is expected to fail.
 
 **Cost.** With checks and a damaged newest version, up to one run for each batch after the last readable version.

@@ -7,6 +7,7 @@
 **Cause.** The ids are [lost altogether](a-repeat-of-a-lost-entrys-batch-counts-again.md). The salvage warned only of gaps among the input versions, and that entry had none.
 
 **Fix.** If the old store's log has lost any entry, and has a salvage's batch after the backup, a step says to let the producers repeat nothing from before that salvage.
+A trial of this fix lost those batches' entries too, so the ids that versions list count as well.
 No file of the store has those ids, so no more is possible, and the repeat still counts again if it is sent. A backup after the first salvage has the entry.
 
 **Test.** `SalvageStepsTest.aSecondSalvageWarnsIfTheEntryOfTheFirstsIdsIsLost`.

@@ -420,6 +420,34 @@ class SalvageStepsTest extends SourceCase {
   }
 
   @Test
+  void norIfTheOldHoldHasOnlyAnotherTablesSize() throws IOException {
+    Path checked = folder.resolve("checked.jar");
+    Jars.checkedSizes(
+        checked,
+        Shop.PLAIN,
+        """
+        shrinksAtMost(0.34);
+        pipeline.output("ones", items.filter(item -> item.size() == 1), "id");
+        pipeline.expect("ones").shrinksAtMost(0.34)""");
+    json("deploy", store, "--jar", checked);
+    take("1.jsonl", "a=1 b=1");
+    json("backup", store, backup);
+    take("2.jsonl", "c=1 d=1 e=2 f=2 g=2");
+    json("submit", store, file("a=2 b=2"));
+    run("run", store).failed(1, "'ones' would shrink");
+    json("submit", store, file("a=1 b=1"));
+    json("submit", store, deletes("efg"));
+    loseNewestVersion();
+    JsonNode steps = salvageSteps();
+
+    ((ArrayNode) steps).remove(steps.size() - 1);
+    follow(steps, task -> {});
+    sync(restored, "--replay", OVERWRITE).succeeded();
+
+    run("run", restored).failed(1, "'large' would have 4 rows");
+  }
+
+  @Test
   @ExpectedToFail(value = "a run comes before each batch", withExceptions = AssertionError.class)
   void noVersionHasARecordThatWasQuarantinedWhileItWasPending() throws IOException {
     backUpWithACheck("a=1 b=1");
@@ -636,15 +664,17 @@ class SalvageStepsTest extends SourceCase {
     assertThat(published(restored)).isEqualTo("a=1 b=2");
   }
 
-  @Test
-  void aSecondSalvageWarnsIfTheEntryOfTheFirstsIdsIsLost() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"\"first\"", "salvage-"})
+  void aSecondSalvageWarnsIfTheEntryOfTheFirstsIdsIsLost(String inLostEntries) throws IOException {
     take("1.jsonl", "a=1");
     json("backup", store, backup);
     json("submit", store, file("b=1"), "--id=first");
     publish(store, "b=2");
     salvage(task -> {});
+    publish(restored, "c=1");
     for (Path entry : Folders.files(restored.resolve("logs/batches"))) {
-      if (Files.readString(entry, ISO_8859_1).contains("\"first\"")) {
+      if (Files.readString(entry, ISO_8859_1).contains(inLostEntries)) {
         Files.write(entry, new byte[0]);
       }
     }

@@ -60,7 +60,8 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
    *
    * @param areNewest whether its next run would have gone by them, so that they replace the
    *     backup's
-   * @param areUnknown whether its tables may have been larger, so that only an operator can judge
+   * @param areUnknown whether its other tables may have been larger, so that only an operator can
+   *     judge
    */
   record Salvaged(long after, Map<String, Long> largest, boolean areNewest, boolean areUnknown) {}
 
@@ -85,10 +86,10 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
     save(new Salvaged(restored.accepted(), largest, isNewest, /* areUnknown= */ false), restored);
   }
 
-  /** Has each check of a shrink hold the salvage, since the old store's sizes are lost. */
-  public static void salvageWithoutSizes(Store restored) {
+  /** Has each check of a shrink hold the salvage, unless {@code held} has its table's size. */
+  public static void salvageWithoutSizes(Map<String, Long> held, Store restored) {
     save(
-        new Salvaged(restored.accepted(), Map.of(), /* areNewest= */ false, /* areUnknown= */ true),
+        new Salvaged(restored.accepted(), held, /* areNewest= */ false, /* areUnknown= */ true),
         restored);
   }
 
@@ -158,7 +159,10 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
         Optional<Salvaged> salvaged = salvagedFor(inputVersion);
         RecentSizes sizes = withSalvaged(sizesBefore(table.name(), before), table, salvaged);
         OptionalLong approved = approvals.sizeOf(table);
-        boolean isUnknown = salvaged.filter(Salvaged::areUnknown).isPresent();
+        boolean isUnknown =
+            salvaged
+                .filter(it -> it.areUnknown && !it.largest.containsKey(table.name()))
+                .isPresent();
         if (isUnknown && approved.isEmpty()) {
           failed.add(ofUnknownSize(table));
           continue;

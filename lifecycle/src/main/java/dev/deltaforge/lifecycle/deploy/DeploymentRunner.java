@@ -135,6 +135,8 @@ public final class DeploymentRunner {
 
   private Optional<RunReport> buildBeside(Build build, Progress progress) {
     boolean isStuck = mustTakePending();
+    // The old job publishes no version then, so only a new build can take a correction.
+    long taken = isStuck ? store.accepted() : 0;
     HeldCutover held =
         new HeldCutover(
             store,
@@ -142,7 +144,7 @@ public final class DeploymentRunner {
             () ->
                 stopped
                     || Cancellations.isCancelledOnThisThread()
-                    || (!isStuck && mustTakePending()));
+                    || (isStuck ? store.accepted() > taken : mustTakePending()));
     boolean waitsForInput = deployments.waitsForInput();
     List<Long> input =
         List.of(build.number(), waitsForInput ? store.accepted() : store.head().inputVersion());

@@ -247,9 +247,11 @@ public record Salvage(Store old, Store restored, Path folder) {
             .filter(it -> it.number() <= lastCovered || !toSend.containsKey(it.number()))
             .filter(it -> !it.content().equals(SourceMove.ALONE))
             .toList();
-    spendIds(sources.ofProducers(withLostIds(settled, steps)), steps);
+    List<Receipt> named = withLostIds(settled, steps);
+    spendIds(sources.ofProducers(named), steps);
     if (old.history().hasLostEntries()
-        && receipts.stream().anyMatch(it -> it.id().startsWith(ResendSteps.ID_PREFIX))) {
+        && Stream.concat(receipts.stream(), named.stream())
+            .anyMatch(it -> it.id().startsWith(ResendSteps.ID_PREFIX))) {
       steps.task(
           "Have the producers repeat no batch that they sent before the earlier salvage. A lost entry may have had its id, so a repeat would count again and undo later batches.");
     }
@@ -274,14 +276,13 @@ public record Salvage(Store old, Store restored, Path folder) {
     }
     boolean lacksSizes =
         head.isEmpty()
-            && held.isEmpty()
-            && hasCheck(it -> it instanceof Check.ShrinksAtMost)
+            && hasCheck(it -> it instanceof Check.ShrinksAtMost && !held.containsKey(it.table()))
             && (ends.stream().anyMatch(sources::areDividedAt)
                 || batches.tailMap(covered, false).descendingMap().values().stream()
                     .skip(1)
                     .anyMatch(sources::isLeftToASource));
     if (lacksSizes) {
-      Checks.salvageWithoutSizes(restored);
+      Checks.salvageWithoutSizes(held, restored);
       steps.task(
           "A check will hold the last run, since only the damaged version had the tables' sizes. Approve it if its sizes are right.");
     }

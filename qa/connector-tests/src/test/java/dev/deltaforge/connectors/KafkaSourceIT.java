@@ -967,6 +967,36 @@ class KafkaSourceIT {
   }
 
   @Test
+  @Timeout(120)
+  void itTakesACorrectionTooIfItsOwnCheckHoldsIt() throws Exception {
+    library.deployBooksOf("String id", ".filter(book -> 9 / (book.id().length() - 3) < 9)");
+    add(Map.of("format", "debezium"));
+    send(0, "a", INSERT.formatted(book("a", "1")));
+    synced(Resume.NONE);
+    send(0, "bad", INSERT.formatted(book("bad", "2")));
+    library.deployBooksOf(
+        "String id, java.util.Optional<String> text",
+        ".filter(book -> book.text().orElse(\"\").equals(\"2\"))",
+        "it.expect(\"books\").isEmpty();");
+    heldCutover();
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("by zero");
+    var waiting = CompletableFuture.runAsync(() -> library.service.buildDeployment(status -> {}));
+    while (new Deployments(library.store)
+        .holds(library.store.head()).stream()
+            .flatMap(it -> it.checks().stream())
+            .noneMatch(it -> it.table().equals("books"))) {
+      Thread.sleep(50);
+    }
+
+    send(0, "bad", INSERT.formatted(book("bad", "3")));
+    library.syncSource("in", null);
+
+    assertThatThrownBy(waiting::get).hasMessageContaining("A check holds");
+    assertThat(library.service.buildDeployment(status -> {})).isPresent();
+    assertThat(library.store.head().inputVersion()).isEqualTo(library.store.accepted());
+  }
+
+  @Test
   void aJobThatIsLiveAtOnceWaitsForTheReloadToo() throws Exception {
     library.deployBooksOf("String id");
     add(Map.of("format", "debezium"));

@@ -106,6 +106,11 @@ final class Library implements AutoCloseable {
 
   /** The same, with these calls on the rows. */
   void deployBooksOf(String fields, String steps) throws IOException {
+    deployBooksOf(fields, steps, "");
+  }
+
+  /** The same, with these statements about the pipeline {@code it}. */
+  void deployBooksOf(String fields, String steps, String checks) throws IOException {
     Path classes = Files.createTempDirectory(folder, "job");
     String code =
         """
@@ -118,9 +123,11 @@ final class Library implements AutoCloseable {
               throw new NoClassDefFoundError("Gone");
             }
             it.output("books", it.input(Input.of("books", Book.class, "id"))%s, "id");
+            %s
           }
         }""";
-    Path source = Files.writeString(folder.resolve("Books.java"), code.formatted(fields, steps));
+    Path source =
+        Files.writeString(folder.resolve("Books.java"), code.formatted(fields, steps, checks));
     Path jar = Path.of(classes + ".jar");
     Shell.run("javac", "-cp", "../../api/target/classes", "-d", classes, source);
     Shell.run("jar", "cfM", jar, "-C", classes, ".");
