@@ -10,6 +10,8 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap. A worker held under runs and uploads together, but a server that also has long pages and Kafka sources has not been tried.
 - Read: a salvage's replay still takes skipped files if the source's marks are lost too, and the reload that it asks for after a skip was not tried on a topic.
 - Read: a lost entry of the batch log may have had only refusals. No step of a salvage says so, and a late copy of such a request could then count.
+- Seen: the hold of a salvage without sizes warns against a rollback, and then offers one as every hold does. That rollback is held too.
+- Read: after a skip, a salvage tells a removed source to reload, and not first to add it again.
 - Read: a second salvage does not pass on `salvaged-sizes` if no run has counted them yet.
 - Read: the launcher probes once a second, so an ingest process that dies just after the leader has listed it still counts toward giving up.
 - Read: if a `--hold` deployment waits for a Debezium reload [that the old job cannot publish](bugs/a-hold-for-a-reload-never-lifted-if-the-old-job-failed.md), it must be made again without `--hold`.

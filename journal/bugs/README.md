@@ -147,6 +147,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A copy between a disk and a bucket was called no store](a-copy-between-a-disk-and-a-bucket-is-no-store.md)
 - [A copy from between an upgrade and its first run deleted its original's input](a-copy-just-after-an-upgrade-deletes-its-originals-input.md)
 - [A copy of a chained store gives up its original's changes](a-copy-of-a-chained-store-gives-up-its-originals-changes.md)
+- [A copy of a held salvage passed its check](a-copy-of-a-held-salvage-passes.md)
 - [A copy of all settings mixed rows](a-copy-of-all-settings-mixes-rows.md)
 - [A copy of the variables overflowed Guava's maps](a-copy-of-the-variables-overflows-guavas-maps.md)
 - [A copy that shared `logs/` broke its original](a-copy-that-shares-its-logs-breaks-its-original.md)

@@ -430,9 +430,9 @@ class SalvageStepsTest extends SourceCase {
         pipeline.output("ones", items.filter(item -> item.size() == 1), "id");
         pipeline.expect("ones").shrinksAtMost(0.34)""");
     json("deploy", store, "--jar", checked);
-    take("1.jsonl", "a=1 b=1");
+    take("1.jsonl", "a=1 b=1 e=2 f=2 g=2");
     json("backup", store, backup);
-    take("2.jsonl", "c=1 d=1 e=2 f=2 g=2");
+    take("2.jsonl", "c=1 d=1");
     json("submit", store, file("a=2 b=2"));
     run("run", store).failed(1, "'ones' would shrink");
     json("submit", store, file("a=1 b=1"));
@@ -445,6 +445,19 @@ class SalvageStepsTest extends SourceCase {
     sync(restored, "--replay", OVERWRITE).succeeded();
 
     run("run", restored).failed(1, "'large' would have 4 rows");
+  }
+
+  @Test
+  void aCopyOfAHeldSalvageIsHeldToo() throws IOException {
+    norIfOnlyAReplayBringsThatVersionsBatch();
+    Path second = folder.resolve("second-backup");
+    Path copy = folder.resolve("copy");
+
+    json("backup", restored, second);
+    json("backup", restored, second);
+    json("restore", second, copy, "--catch-up-from", restored, "--take-over");
+
+    run("run", copy).failed(1, "would shrink from 4 rows to 2");
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.Hold.FailedCheck;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.RequestKeys;
@@ -44,7 +45,7 @@ import java.util.function.Supplier;
  */
 public record Checks(Store store, Version base, JobCode job, Long deployment) {
   private static final Note<Passed> PASSED = Note.lasting("checks", Codec.of(Passed.class));
-  private static final String SALVAGED = "salvaged-sizes";
+  private static final String SALVAGED = Folders.SALVAGED_SIZES;
 
   /**
    * What the checks of a version leave for those of the next. Part of the store's format.

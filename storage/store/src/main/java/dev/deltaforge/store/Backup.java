@@ -365,6 +365,9 @@ record Backup(
         // Only now, since the longer a failed try takes, the more the next one has to catch up.
         copier.update(Folders.UPLOADS, Folders.UPLOADS);
         copier.update(Folders.REFETCH, Folders.REFETCH);
+        if (copier.source().size(Folders.SALVAGED_SIZES).isPresent()) {
+          copier.update(Folders.SALVAGED_SIZES, Folders.SALVAGED_SIZES);
+        }
         return Optional.of(head).filter(copied -> nothingWasDeleted.getAsBoolean());
       }
     }

@@ -33,6 +33,9 @@ public final class Folders {
   /** For repeats, the URLs that recent batches left to fetch again. No log names these files. */
   public static final String REFETCH = "refetch";
 
+  /** A file with the old store's sizes, for the checks after a salvage. */
+  public static final String SALVAGED_SIZES = "salvaged-sizes";
+
   /** Why the latest runs on a server failed. Only notes, but they may quote records. */
   public static final String FAILED_RUNS = "failed-runs";
 
