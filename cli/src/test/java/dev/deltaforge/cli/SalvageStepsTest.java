@@ -454,7 +454,6 @@ class SalvageStepsTest extends SourceCase {
     Path copy = folder.resolve("copy");
 
     json("backup", restored, second);
-    json("backup", restored, second);
     json("restore", second, copy, "--catch-up-from", restored, "--take-over");
 
     run("run", copy).failed(1, "would shrink from 4 rows to 2");
