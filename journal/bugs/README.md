@@ -197,6 +197,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A deployment kept stale line numbers](deploy-keeps-stale-line-numbers.md)
 - [A deployment that respelled a field erased it in the live job](a-deployment-that-respells-a-field-erases-it-in-the-live-job.md)
 - [A deposed NameNode made a batch of stale files](deposed-namenode-makes-a-batch-of-stale-files.md)
+- [A deposed NameNode makes `submit` refuse sound files (open)](a-deposed-namenode-makes-submit-refuse-sound-files.md)
 - [A deposed leader could end its successor's application](a-deposed-leader-may-end-its-successors-application.md)
 - [A descending set turned sound records into failures](a-descending-set-in-a-row-turns-sound-records-into-failures.md)
 - [A discarded job stayed in memory](a-discarded-job-stays-in-memory.md)

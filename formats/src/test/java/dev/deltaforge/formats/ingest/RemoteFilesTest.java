@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.protocol.JointBatch;
@@ -29,13 +30,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches from a storage that, like HDFS, has URLs and knows of every writer. */
 public class RemoteFilesTest extends SiteTest {
@@ -51,11 +55,22 @@ public class RemoteFilesTest extends SiteTest {
     @Override
     public Storage connect(String location) {
       Storage local = new LocalStorage(Path.of(URI.create(location).getPath()));
-      AtomicBoolean isStale = new AtomicBoolean(location.contains("://deposed/"));
+      AtomicBoolean isStale = new AtomicBoolean(location.contains("://deposed"));
+      String host =
+          Stream.of("alias", "deposed-for-reads")
+              .filter(location::contains)
+              .findAny()
+              .orElse("host");
       InvocationHandler remote =
           (proxy, method, arguments) -> {
             if (method.getName().equals("confirm")) {
               isStale.set(false);
+            }
+            if (isStale.get()
+                && location.contains("://deposed-for-reads/")
+                && method.getName().equals("stamp")
+                && arguments[0].toString().endsWith("newest")) {
+              return OptionalLong.empty();
             }
             if (method.getName().equals("open") && arguments[0].equals("reused.jsonl")) {
               // A failover to a deposed NameNode, on which the name has its earlier file.
@@ -64,9 +79,7 @@ public class RemoteFilesTest extends SiteTest {
             }
             try {
               return switch (method.getName()) {
-                case "location" ->
-                    "remote://%s%s"
-                        .formatted(location.contains("alias") ? "alias" : "host", local.location());
+                case "location" -> "remote://%s%s".formatted(host, local.location());
                 case "openForWriting" ->
                     ((List<?>) arguments[0])
                         .stream().filter(it -> it.toString().endsWith("open.jsonl")).toList();
@@ -215,6 +228,18 @@ public class RemoteFilesTest extends SiteTest {
     submit("deposed", "day");
 
     assertThat(site.publish()).containsOnlyKeys("a", "b");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a reader's own connection passes no barrier",
+      withExceptions = DeltaForgeException.class)
+  void aFileThatOnlyADeposedNameNodeLacksIsRead() throws IOException {
+    site.file("day/newest", page("b", ""));
+
+    submit("deposed-for-reads", "day");
+
+    assertThat(site.publish()).containsOnlyKeys("b");
   }
 
   private void submit(String host, String name) {
