@@ -717,7 +717,7 @@ All had seed 1 and four minutes. They ran two at a time on eight cores, beside b
 ## All campaigns, for release 0.5.0
 
 All 24 had seed 1 and four minutes, a fifth of the default. They ran four or five at a time beside `.ci/long`, at a load of about 130 on 32 cores, so they have few faults and long waits.
-Those of the first five rows had `90242ec4f`, and the others `9756cc5a5`. Two later fixes, to the salvage and to the upgrade of a Debezium input, met no campaign.
+Those of the first five rows had `90242ec4f`, and the others `9756cc5a5`. Later fixes, among them those to the election and to cut-off uploads, are not in this table. `threes`, `fives`, `repairs` and `local-noisy` held again on `d7e7074d6`, with 18, 19, 6 and 8 faults, and longest waits of 25, 93, 65 and 62 s at a load of up to 140.
 
 | campaign | faults | versions | longest wait for one, s | result |
 | --- | --- | --- | --- | --- |

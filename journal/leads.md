@@ -52,7 +52,10 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Tests that failed once on a crowded machine
 
-`.ci/long` has not passed whole on the last code of 0.5.0. Its JUnit tests passed on `c68f47161`. On `90242ec4f` they ran beside the campaigns, and then beside `.ci/run` and the scripts, at a load of 100 to 180 on 32 cores. Four that failed there are mended ([431](bugs/a-long-header-is-closed-without-its-answer.md), [retries](bugs/a-failed-stages-retries-are-not-counted.md), [shards and ports](test-shards.md#the-long-tests)). One is left:
+`.ci/long` has not passed whole on the last code of 0.5.0. On `1ce7ba856` it took 54 minutes with `JOBS=10`. Its 7,969 JUnit tests passed, and of its 172 scripts 169 passed, two failed as expected, and one [met a refusal](bugs/a-deposed-namenode-makes-submit-refuse-sound-files.md).
+The later fixes are to the salvage, to the files that a backup copies, and to a held build's wait.
+
+An earlier run, at a load of 100 to 180 on 32 cores, had five failures. Four are mended ([431](bugs/a-long-header-is-closed-without-its-answer.md), [retries](bugs/a-failed-stages-retries-are-not-counted.md), [shards and ports](test-shards.md#the-long-tests)). One is left:
 
 - The script `an-executor-on-a-lost-kubernetes-node-is-never-replaced` had a new pod, but no new worker within its 75 s. No race was found: on quieter cores the pod came 74 s after the fault, and there after 86 s. The pod's grace period and `StrandedPods`' looks take 30 to 40 s of that, so little is left for a slow JVM.
 
